@@ -140,7 +140,7 @@ func (s feederSurveyor) describeFault(alarm *fenmarkv1.Alarm, row *outageRow, is
 		return !s.current.Laterals.Contains(segment)
 	})
 	alarm.Text, alarm.NextAction = "Fault in ", s.advisor.AdviseRepair(row.fault...)
-	if s.current.Segment(row.fault[0]).Condition == statepb.Condition_CONDITION_DOUBTFUL {
+	if s.current.Segment(row.fault[0]).Condition == statepb.Condition_CONDITION_DOUBTFUL || s.mayLieElsewhere(row.fault) {
 		alarm.Text = "Possible fault in "
 	}
 	if len(row.fault) > 1 {
@@ -166,6 +166,23 @@ func (s feederSurveyor) describeFault(alarm *fenmarkv1.Alarm, row *outageRow, is
 		alarm.Priority, alarm.Kind = high, "not_isolated"
 	}
 	alarm.Text, alarm.NextAction = alarm.Text+". Not isolated: "+isolation.Detail, isolation.NextAction
+}
+
+// mayLieElsewhere reports that fault may be only part of a suspect zone: no line test has failed on it alone, and an
+// open switch separates it from another suspect on the trunk with the same incident.
+func (s feederSurveyor) mayLieElsewhere(fault []grid.SegmentIndex) bool {
+	if slices.ContainsFunc(fault, func(segment grid.SegmentIndex) bool {
+		return s.current.Segment(segment).Condition == statepb.Condition_CONDITION_FAULTED ||
+			s.current.Laterals.Contains(segment)
+	}) {
+		return false
+	}
+	reported := s.advisor.ListReported(fault)
+	return slices.ContainsFunc(s.deadSegments, func(other grid.SegmentIndex) bool {
+		record := s.current.Segment(other)
+		return state.HasHeldFault(record) && record.Incident == s.current.Segment(fault[0]).Incident &&
+			!s.current.Laterals.Contains(other) && !slices.Contains(fault, other) && !slices.Contains(reported, other)
+	})
 }
 
 func (s feederSurveyor) describeOutage(alarm *fenmarkv1.Alarm, row *outageRow, isRecent bool) {

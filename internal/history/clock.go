@@ -60,3 +60,10 @@ func (steps clockSteps) convertTime(version uint64, unixMS int64) int64 {
 	}
 	return unixMS
 }
+
+// convertEvent moves the times of event to the clock after all steps.
+func (steps clockSteps) convertEvent(event *fenmarkv1.Event) {
+	for _, unixMS := range []*int64{&event.UnixMs, &event.DeadSinceUnixMs, &event.RestoredUnixMs} {
+		*unixMS = steps.convertTime(event.Version, *unixMS)
+	}
+}

@@ -24,7 +24,9 @@ type derivation struct {
 	entry   *statepb.Entry
 	// incidents holds the incidents that the entry gives to segments.
 	incidents map[grid.SegmentIndex]uint64
-	events    []*fenmarkv1.Event
+	// statedEnds holds the wall times at which people have stated that the supplies of the entry began.
+	statedEnds map[int32]int64
+	events     []*fenmarkv1.Event
 }
 
 func newDerivation(before *state.State, version uint64, entry *statepb.Entry) *derivation {
@@ -32,6 +34,12 @@ func newDerivation(before *state.State, version uint64, entry *statepb.Entry) *d
 	for _, record := range entry.Segments {
 		if record.Dead {
 			d.incidents[grid.SegmentIndex(record.Index)] = state.GetIncident(record)
+		}
+		if delete(d.statedEnds, record.Index); !record.Dead && record.LastInterruption.GetHasStatedEnd() {
+			if d.statedEnds == nil {
+				d.statedEnds = map[int32]int64{}
+			}
+			d.statedEnds[record.Index] = record.LastInterruption.EndWallMs
 		}
 	}
 	return d
@@ -216,11 +224,6 @@ func (d *derivation) isStillTagged(segment grid.SegmentIndex) bool {
 		return tag.Bus != grid.None && !tag.LiveLine && d.model.Buses[tag.Bus].Segment == segment &&
 			!slices.Contains(d.entry.RemovedIds, tag.Id)
 	})
-}
-
-// hasHeldFault reports whether a dead segment holds a fault, or did until its repair.
-func hasHeldFault(record *statepb.Segment) bool {
-	return record.Condition != statepb.Condition_CONDITION_NONE && record.Condition != statepb.Condition_CONDITION_DOUBTFUL
 }
 
 func (d *derivation) comparePlan(previous, plan *statepb.Plan) {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -71,22 +72,128 @@ func TestSequenceOfASilentBreakerIsOneIncident(t *testing.T) {
 
 func TestReportUsesTheStatedTimeOfTheWork(t *testing.T) {
 	f := createRecorder(t, 0)
-	request := fmt.Sprintf(`{"switch":"s2","mark":"MARK_CLOSED","occurred_unix_ms":"%d"}`, originMS+8000)
-	model, err := grid.Parse("network", []byte(strings.Replace(networkText, `"to": "c"`, `"to": "c", "kind": "fuse"`, 1)))
-	check(t, err)
-	f.Model = model
+	stated := &statepb.Interruption{Incident: 1, StartWallMs: originMS, EndWallMs: originMS + 8000, HasStatedEnd: true}
 	f.applyEntries([]*statepb.Entry{
 		{WallMs: originMS, Segments: []*statepb.Segment{{Index: 3, Dead: true, Incident: 1, DeadSinceWallMs: originMS}}},
-		{WallMs: originMS + 53_000, Segments: []*statepb.Segment{{Index: 3}},
-			Receipts: []*statepb.Receipt{{Caller: "ann", Action: "MarkSwitch", Request: request, Version: 2}}},
+		{WallMs: originMS + 53_000, Segments: []*statepb.Segment{{Index: 3}, {Index: 3, LastInterruption: stated}}},
 	}, 0)
 	rows := f.buildReport(0, 60).Rows
-	if len(rows) != 1 || !f.hasText("", "the work was done at") {
-		t.Fatalf("the rows are %+v and the events %q, expected one row and a dated mark", rows, f.listTexts(""))
+	if len(rows) != 1 || rows[0].End != 8*time.Second || !f.hasText("", "c has supply again after 8.0 s") {
+		t.Errorf("the rows are %+v and the events %q, expected one interruption of 8 s", rows, f.listTexts(""))
 	}
-	knownbug.ExpectFailure(t, "report-ignores-work-time", func() error {
-		if duration := rows[0].End - rows[0].Start; duration != 8*time.Second {
-			return fmt.Errorf("the interruption lasts %v, expected 8s", duration)
+}
+
+func TestOpenMarkBeforeAnyReportIsOneIncident(t *testing.T) {
+	_, built := playEvents(t, strings.Replace(lineText, `"to": "b"`, `"to": "b", "remote": false`, 1),
+		`{"at_s": 1, "type": "operator", "action": "mark_switch", "switches": ["s1"], "mode": "open"},
+		{"at_s": 1.1, "type": "manual_switch", "switches": ["s1"], "position": "open"}`)
+	if len(built.Incidents) != 1 || len(built.Rows) != 3 {
+		t.Errorf("the rows are %+v, expected three of one incident", built.Rows)
+	}
+}
+
+// lineText is networkText with a fourth segment.
+var lineText = strings.NewReplacer(`70}`, `70}, {"id": "d", "customers": 5}`,
+	`"to": "c"}`, `"to": "c"}, {"id": "s3", "from": "c", "to": "d"}`).Replace(networkText)
+
+func TestLossOfASourceThatEndsWithNoLeaderIsOneIncident(t *testing.T) {
+	model, err := grid.Parse("network", []byte(lineText))
+	check(t, err)
+	played, err := scenario.Parse("scenario", []byte(`{"format": "fenmark-scenario/1", "duration_s": 30, "events": [
+		{"at_s": 2.1, "type": "replica_pause", "replicas": [0, 1, 2], "for_s": 4.7},
+		{"at_s": 2.2, "type": "source_loss", "sources": ["t"], "for_s": 3.3}]}`), model)
+	check(t, err)
+	for seed := range uint64(12) {
+		if _, built, _ := playScenario(t, model, played, seed); len(built.Incidents) != 1 {
+			t.Errorf("with seed %d, the rows are %+v, expected one incident", seed, built.Rows)
+		}
+	}
+}
+
+// The leader first hears the controllers as they resume, when they echo a stamp that has waited for seconds.
+func TestStartOfAnOutageThatAPauseHasDatedEarlyIsCorrected(t *testing.T) {
+	model, err := grid.Parse("network", []byte(lineText))
+	check(t, err)
+	played, err := scenario.Parse("scenario", []byte(`{"format": "fenmark-scenario/1", "duration_s": 30, "events": [
+		{"at_s": 2.2, "type": "controller_pause", "switches": ["cb", "s1", "s2", "s3"], "for_s": 8},
+		{"at_s": 3, "type": "fault", "bus": "a"},
+		{"at_s": 3.8, "type": "replica_kill", "replicas": [1, 2], "for_s": 0.1}]}`), model)
+	check(t, err)
+	for seed := range uint64(12) {
+		_, actual, expected := playScenario(t, model, played, seed)
+		expectSameInterruptions(t, actual, expected, 2*time.Second)
+	}
+}
+
+// The log has c dead from 0 s to 600 s. A late report then shows that its supply returned after 1 s.
+func TestCorrectionWithdrawsThePartBeforeAModelChange(t *testing.T) {
+	f, dead := createRecorder(t, 0), []*statepb.Segment{{Index: 3, Dead: true, Incident: 1, DeadSinceWallMs: originMS}}
+	f.publishEntry(1, &statepb.Entry{WallMs: originMS, Segments: dead})
+	next, err := grid.Parse("next", []byte(strings.Replace(networkText, `"customers": 10`, `"customers": 11`, 1)))
+	check(t, err)
+	f.Model = next
+	f.publishEntry(2, &statepb.Entry{WallMs: originMS + 360_000, Model: &statepb.Model{}, Segments: dead,
+		Receipts: []*statepb.Receipt{{Action: "ChangeModel", Version: 2}}})
+	f.publishEntry(3, &statepb.Entry{WallMs: originMS + 600_000, Segments: []*statepb.Segment{{Index: 3}},
+		OutageCorrections: []*statepb.OutageCorrection{
+			{Segment: 3, Refutes: true, RecordCount: 1},
+			{Segment: 3, Incident: 1, StartWallMs: originMS, EndWallMs: originMS + 1000, RecordCount: 1},
+		}})
+	check(t, f.saveEvents())
+	if rows := f.buildReport(0, 1000).Rows; len(rows) != 1 || rows[0].End != time.Second {
+		t.Errorf("the rows are %+v, expected one of 1 s", rows)
+	}
+}
+
+// The fuse of c blows at 100 s. The trunk is out from 300 s to 400 s, and the model changes at 350 s.
+func TestModelChangeInATrunkOutageKeepsTheInterruptionOfABlownFuse(t *testing.T) {
+	newDead := func(incident uint64, sinceS, startS int64) []*statepb.Segment {
+		return []*statepb.Segment{{
+			Index: 3, Dead: true, Incident: incident, DeadSinceWallMs: originMS + 1000*sinceS,
+			OutageOffsetMs: 1000 * (startS - sinceS),
+		}}
+	}
+	for name, later := range map[string][]*statepb.Entry{
+		"found during that outage": {{WallMs: originMS + 360_000, Segments: newDead(2, 300, 100)}},
+		"found after it": {
+			{WallMs: originMS + 400_000, Segments: []*statepb.Segment{{Index: 3}}},
+			{WallMs: originMS + 500_000, Segments: newDead(1, 500, 100)},
+		},
+	} {
+		f := createRecorder(t, 0)
+		f.publishEntry(1, &statepb.Entry{WallMs: originMS + 300_000, Segments: newDead(2, 300, 300)})
+		next, err := grid.Parse("next", []byte(strings.Replace(networkText, `"customers": 10`, `"customers": 11`, 1)))
+		check(t, err)
+		f.Model = next
+		f.publishEntry(2, &statepb.Entry{WallMs: originMS + 350_000, Model: &statepb.Model{}, Segments: newDead(2, 300, 300),
+			Receipts: []*statepb.Receipt{{Action: "ChangeModel", Version: 2}}})
+		for index, entry := range later {
+			f.publishEntry(uint64(3+index), entry)
+		}
+		check(t, f.saveEvents())
+		if built := f.buildReport(0, 700); math.Abs(built.SustainedMinutes-700) > 1e-9 || built.SustainedCustomers != 70 ||
+			built.MomentaryCustomers != 0 {
+			t.Errorf("%s: the totals are %+v, expected only 700 sustained minutes of 70 customers", name, built.Totals)
+		}
+	}
+}
+
+// The clocks of all replicas stop, and so hide the time for which the reports have waited.
+func TestSuspendOfTheReplicasShiftsNoInterruption(t *testing.T) {
+	model, err := grid.Parse("network", []byte(networkText))
+	check(t, err)
+	played, err := scenario.Parse("scenario", []byte(`{"format": "fenmark-scenario/1", "duration_s": 40, "events": [
+		{"at_s": 1, "type": "replica_pause", "replicas": [0, 1, 2], "clock_stopped": true, "for_s": 15},
+		{"at_s": 2, "type": "fault", "bus": "a"}]}`), model)
+	check(t, err)
+	knownbug.ExpectFailure(t, "stopped-clock-misdates-interruption", func() error {
+		for seed := range uint64(20) {
+			_, actual, expected := playScenario(t, model, played, seed)
+			for _, row := range actual.Rows {
+				if start := expected.Rows[0].Start; (row.Start - start).Abs() > 2*time.Second {
+					return fmt.Errorf("the interruption of %s starts at %v, expected %v", row.Segment, row.Start, start)
+				}
+			}
 		}
 		return nil
 	})

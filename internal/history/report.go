@@ -21,25 +21,9 @@ const maxClockStep = time.Hour
 // All times are on the present clock: those from before a step of the wall clock are moved by that step.
 func (r *Recorder) BuildReport(ctx context.Context, from, to, now time.Time) (*report.Report, []*fenmarkv1.HistoryGap,
 	error) {
-	c := collector{refutedCounts: map[string]int{}, loggedCounts: map[string]int{},
-		Input: report.Input{Origin: from, Duration: to.Sub(from), KnownDuration: now.Sub(from)}}
+	var c *collector
 	var version uint64
-	var model *grid.Model
-	var laterals zone.LateralIndex
-	r.ReadState(func(current *state.State) {
-		model, laterals = current.Model, current.Laterals
-		version, c.Network, c.servedCount = current.Version, current.Model.Name, report.CountCustomers(current.Model)
-		c.CustomerCount = c.servedCount
-		for _, event := range listOpenOutages(current) {
-			c.addInterruption(event).IsOpen = true
-		}
-		for _, source := range current.ListLostSources() {
-			c.SourceLosses = append(c.SourceLosses, report.SourceLoss{
-				Incident: current.GetSourceLoss(source).Incident, Source: current.Model.Sources[source].ID,
-				IsOpen: true,
-			})
-		}
-	})
+	r.ReadState(func(current *state.State) { c, version = newCollector(current, from, to, now), current.Version })
 	view, err := r.OpenView(ctx, version)
 	if err != nil {
 		return nil, nil, err
@@ -56,19 +40,18 @@ func (r *Recorder) BuildReport(ctx context.Context, from, to, now time.Time) (*r
 	gaps := selectGapsAfter(view.Gaps, from.UnixMilli())
 	c.IsIncomplete = len(gaps) > 0
 	err = view.ScanBackward("", version+1, func(event *fenmarkv1.Event) bool {
-		for _, unixMS := range []*int64{&event.UnixMs, &event.DeadSinceUnixMs, &event.RestoredUnixMs} {
-			*unixMS = steps.convertTime(event.Version, *unixMS)
-		}
+		steps.convertEvent(event)
 		c.addEvent(event)
 		return ctx.Err() == nil && event.UnixMs > earliest.Add(-maxClockStep).UnixMilli()
 	})
-	c.FusedSegments = report.ListFusedSegments(model, laterals, c.Interruptions)
-	return report.Build(c.Input), gaps, cmp.Or(err, ctx.Err())
+	return c.buildReport(), gaps, cmp.Or(err, ctx.Err())
 }
 
 // collector turns events, newest first, into interruptions. A revision divides an interruption into parts, each with the figures of its own model.
 type collector struct {
 	report.Input
+	model    *grid.Model
+	laterals zone.LateralIndex
 	// servedCount is the number of customers served at the event last taken.
 	servedCount int
 	// refutedCounts holds, by segment, how many of the next restorations are withdrawn.
@@ -78,8 +61,44 @@ type collector struct {
 	// revisionVersion is that of the last revision taken. laterParts indexes, by segment, the Interruptions that span it.
 	revisionVersion uint64
 	laterParts      map[string]int
+	// predecessorCounts holds, by segment, how many dead ones that revision merged into it, and redatedParts its own.
+	predecessorCounts map[string]int
+	redatedParts      map[string]redatedPart
 	// Interruptions from the index firstUncut on may continue from a revision that is still to come.
 	firstUncut int
+}
+
+// redatedPart is an element of Interruptions that has taken its start from its continuation.
+type redatedPart struct {
+	index       int
+	loggedStart time.Duration
+}
+
+// newCollector begins with what is still open in current.
+func newCollector(current *state.State, from, to, now time.Time) *collector {
+	servedCount := report.CountCustomers(current.Model)
+	c := &collector{
+		model: current.Model, laterals: current.Laterals, servedCount: servedCount,
+		refutedCounts: map[string]int{}, loggedCounts: map[string]int{},
+		Input: report.Input{
+			Network: current.Model.Name, CustomerCount: servedCount,
+			Origin: from, Duration: to.Sub(from), KnownDuration: now.Sub(from),
+		},
+	}
+	for _, event := range listOpenOutages(current) {
+		c.addInterruption(event).IsOpen = true
+	}
+	for _, source := range current.ListLostSources() {
+		c.SourceLosses = append(c.SourceLosses, report.SourceLoss{
+			Incident: current.GetSourceLoss(source).Incident, Source: current.Model.Sources[source].ID, IsOpen: true,
+		})
+	}
+	return c
+}
+
+func (c *collector) buildReport() *report.Report {
+	c.FusedSegments = report.ListFusedSegments(c.model, c.laterals, c.Interruptions)
+	return report.Build(c.Input)
 }
 
 func (c *collector) convertTime(unixMS int64) time.Duration {
@@ -140,7 +159,7 @@ func (c *collector) withdrawOutage(event *fenmarkv1.Event) {
 func (c *collector) addEarlierPart(event *fenmarkv1.Event) {
 	at := c.convertTime(event.UnixMs)
 	if event.Version != c.revisionVersion {
-		c.laterParts = map[string]int{}
+		c.laterParts, c.predecessorCounts, c.redatedParts = map[string]int{}, map[string]int{}, map[string]redatedPart{}
 		for i := c.firstUncut; i < len(c.Interruptions); i++ {
 			if later := &c.Interruptions[i]; later.Start <= at && (later.IsOpen || later.End >= at) {
 				if c.laterParts[later.Segment] = i; i >= c.loggedCounts[later.Segment] {
@@ -150,10 +169,20 @@ func (c *collector) addEarlierPart(event *fenmarkv1.Event) {
 		}
 		c.revisionVersion, c.firstUncut = event.Version, len(c.Interruptions)
 	}
-	part := c.addInterruption(event)
-	if index, isContinued := c.laterParts[event.Successor]; isContinued {
+	index, isContinued := c.laterParts[event.Successor]
+	if !isContinued && event.Successor != "" && !c.IsIncomplete {
+		return // A correction has since withdrawn the outage, or ended it before the revision.
+	}
+	if part := c.addInterruption(event); isContinued {
 		later := &c.Interruptions[index]
 		cutEarlierPart(later, at)
+		if c.predecessorCounts[event.Successor]++; event.Element == event.Successor {
+			part.Start = at - later.EarlierTime // A finding or a late report may have dated the outage since.
+			c.redatedParts[event.Successor] = redatedPart{len(c.Interruptions) - 1, c.convertTime(event.DeadSinceUnixMs)}
+		}
+		if redated, exists := c.redatedParts[event.Successor]; exists && c.predecessorCounts[event.Successor] > 1 {
+			c.Interruptions[redated.index].Start = redated.loggedStart // later has the start of the earliest of them.
+		}
 		part.Rest, part.HeldFault = cmp.Or(later.Rest, &report.Rest{End: later.End, IsOpen: later.IsOpen}), part.HeldFault || later.HeldFault
 	}
 }

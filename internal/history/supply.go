@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -29,7 +30,7 @@ func (d *derivation) addSupplyEvent(kind fenmarkv1.Event_Kind, index grid.Segmen
 // addOutageEnd adds an event that describes the outage of the dead segment's record up to the entry.
 func (d *derivation) addOutageEnd(kind fenmarkv1.Event_Kind, dead *statepb.Segment, predicate string) *fenmarkv1.Event {
 	event := d.addSupplyEvent(kind, grid.SegmentIndex(dead.Index), state.GetIncident(dead), predicate)
-	event.DeadSinceUnixMs, event.HeldFault = state.GetOutageStartMS(dead), hasHeldFault(dead)
+	event.DeadSinceUnixMs, event.HeldFault = state.GetOutageStartMS(dead), state.HasHeldFault(dead)
 	return event
 }
 
@@ -41,7 +42,9 @@ func (d *derivation) compareSupply(previous, record *statepb.Segment) {
 		index := grid.SegmentIndex(record.Index)
 		d.addSupplyEvent(fenmarkv1.Event_KIND_SUPPLY_LOST, index, d.getIncident(index), "lost supply")
 	default:
-		d.addOutageEnd(fenmarkv1.Event_KIND_SUPPLY_RESTORED, previous, restoredPrefix+formatSeconds(d.entry.WallMs-state.GetOutageStartMS(previous)))
+		startMS, statedMS := state.GetOutageStartMS(previous), d.statedEnds[record.Index]
+		duration := formatSeconds(max(cmp.Or(statedMS, d.entry.WallMs)-startMS, 0))
+		d.addOutageEnd(fenmarkv1.Event_KIND_SUPPLY_RESTORED, previous, restoredPrefix+duration).RestoredUnixMs = statedMS
 	}
 }
 
@@ -77,7 +80,8 @@ func (d *derivation) addCorrections(corrections []*statepb.OutageCorrection, rec
 			formatSeconds(correction.EndWallMs-correction.StartWallMs),
 			formatSeconds(d.entry.WallMs-correction.EndWallMs), evidence)
 		event := d.addSupplyEvent(fenmarkv1.Event_KIND_SUPPLY_RESTORED, index, correction.Incident, text)
-		event.DeadSinceUnixMs, event.RestoredUnixMs, event.HeldFault = correction.StartWallMs, correction.EndWallMs, hasHeldFault(d.before.Segment(index))
+		event.DeadSinceUnixMs, event.RestoredUnixMs = correction.StartWallMs, correction.EndWallMs
+		event.HeldFault = state.HasHeldFault(d.before.Segment(index))
 	}
 	return corrections
 }

@@ -5,13 +5,16 @@ package report
 func (r *Report) joinOverlaps(sorted []Interruption) []Interruption {
 	joined := sorted[:0]
 	for _, next := range sorted {
-		if len(joined) == 0 || joined[len(joined)-1].Segment != next.Segment || next.IsContinuation {
+		if len(joined) == 0 || joined[len(joined)-1].Segment != next.Segment {
 			joined = append(joined, next)
 			continue
 		}
 		last := &joined[len(joined)-1]
 		switch lastEnd := r.getWhole(*last).End; {
-		case next.Start < lastEnd && next.Rest == nil && r.getWhole(next).End <= lastEnd:
+		case next.IsContinuation && last.Rest != nil: // It continues last.
+			joined = append(joined, next)
+			continue
+		case next.Start < lastEnd && r.getWhole(next).End <= lastEnd && (next.Rest == nil || last.Rest == nil):
 		case next.Start < lastEnd-MaxShotTime && last.Rest == nil: // A shorter overlap is an error of the logged times.
 			last.End, last.IsOpen, last.Rest = next.End, next.IsOpen, next.Rest
 		default:

@@ -13,8 +13,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -108,12 +110,28 @@ func (s *Supervisor) TryWrite(now time.Duration, write *Write) (*fenmarkv1.Write
 	for _, effect := range w.predictEffects(request) {
 		receipt.Effects = append(receipt.Effects, &statepb.Effect{Text: effect.Text, Warning: effect.Warning})
 	}
-	receipt.Id, receipt.Version = perform(), s.Leader.Draft().Version
+	segments, occurredMS := w.locateWork(request)
+	s.Leader.DateWork(segments, occurredMS, func() { receipt.Id = perform() })
+	receipt.Version = s.Leader.Draft().Version
 	if receipt.Action == cancelWriteAction && s.Leader.Draft().MayHaveExpiredReceipt(caller.Name, receipt.IdempotencyKey) {
 		receipt.Request = uncertainCancellation
 	}
 	s.Leader.RecordReceipt(receipt)
 	return answerRepeat(receipt, receipt)
+}
+
+// locateWork returns the segments and the stated wall time of the work that a checked request reports, or nil and 0.
+func (w writer) locateWork(request WriteRequest) (segments []grid.SegmentIndex, occurredMS int64) {
+	switch model := w.draft.Model; r := request.(type) {
+	case *fenmarkv1.MarkSwitchRequest:
+		return model.Switches[model.SwitchByID[r.GetSwitch()]].Segments[:], r.GetOccurredUnixMs()
+	case *fenmarkv1.ReportRepairRequest:
+		segments, _ = w.findRepaired(r)
+		return segments, r.GetOccurredUnixMs()
+	case *fenmarkv1.CompleteOrderRequest:
+		return state.ConvertIndexes[grid.SegmentIndex](w.draft.GetOrder(r.GetId()).Segments), r.GetOccurredUnixMs()
+	}
+	return nil, 0
 }
 
 func setRepairOutcome(report *execute.RepairReport, request *fenmarkv1.ReportRepairRequest) {

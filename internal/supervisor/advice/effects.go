@@ -109,12 +109,12 @@ func (a *Advisor) findUnsuppliedSideWith(
 
 // PredictMove returns the effects of an operator's admitted open or close.
 func (a *Advisor) PredictMove(sw grid.SwitchIndex, closing bool) Effects {
-	id, segments := a.model.Switches[sw].ID, a.findUnsuppliedSide(sw)
 	if closing {
+		id, segments := a.model.Switches[sw].ID, a.findUnsuppliedSide(sw)
 		return slices.Concat(buildNote("Closing %s energizes %s.", id, a.nameLoad(segments)),
 			a.warnOfLiveLineTags(segments), a.warnOfSupplyTag(sw))
 	}
-	return a.describeOpen(sw, slices.DeleteFunc(segments, a.current.IsDead))
+	return a.describeOpen(sw, slices.DeleteFunc(a.listCutOff(sw), a.current.IsDead))
 }
 
 // PredictApproval returns the effects of approving a proposed plan.

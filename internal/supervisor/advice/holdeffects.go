@@ -32,10 +32,27 @@ func (a *Advisor) warnOfRemainingHolds(
 	return effects
 }
 
+// listCutOff returns the segments on each side of sw that reach no source without it, or only lost ones.
+func (a *Advisor) listCutOff(sw grid.SwitchIndex) (segments []grid.SegmentIndex) {
+	isOtherClosed := func(other grid.SwitchIndex) bool { return other != sw && a.current.IsClosed(other) }
+	hasLiveSource := func(breaker grid.SwitchIndex) bool {
+		return !a.current.IsSourceLost(a.model.Feeders[a.model.Switches[breaker].Heads].Source)
+	}
+	for _, side := range a.model.Switches[sw].Segments {
+		if a.model.Segments[side].Source != grid.None || slices.Contains(segments, side) {
+			continue
+		}
+		if component := a.walker.WalkClosed(isOtherClosed, side); !slices.ContainsFunc(component.Breakers, hasLiveSource) {
+			segments = append(segments, component.Segments...)
+		}
+	}
+	return segments
+}
+
 // predictOpenMark returns the effects of an open mark of sw, which is recorded as closed. The open usually precedes
 // its mark, so the load that it drops may be listed as dead already.
 func (a *Advisor) predictOpenMark(sw grid.SwitchIndex) Effects {
-	device, cutOff := &a.model.Switches[sw], a.findUnsuppliedSide(sw)
+	device, cutOff := &a.model.Switches[sw], a.listCutOff(sw)
 	if slices.Contains(cutOff, device.Segments[grid.From]) && slices.Contains(cutOff, device.Segments[grid.To]) {
 		return append(buildNote("By the recorded positions, neither side of %s has a supply now.", device.ID),
 			buildNote(holdNote)...)

@@ -51,6 +51,13 @@ func (a *Advisor) ExplainUnknown(segment grid.SegmentIndex) Reason {
 
 // adviseInspection returns the next action for a segment whose zone contradicts the recorded positions.
 func (a *Advisor) adviseInspection(segment grid.SegmentIndex) *fenmarkv1.NextAction {
+	if a.HasUnsensedSupply(segment) { // Its marks are in place, and a further one would change nothing.
+		action := a.adviseOnSegment(fenmarkv1.NextAction_KIND_REPORT_REPAIR, segment,
+			"No sensor can confirm the supply of %s. Have a crew check the switches on its supply path and patrol it. "+
+				"Record any that is open, and otherwise report the segment repaired.")
+		action.Id = a.current.Segment(segment).Incident
+		return action
+	}
 	sw := a.Supply.GetSupply(segment).Switch
 	if sw == grid.None || a.model.Switches[sw].Remote {
 		return Advise("%s", leaderAdvice[CausePositionUnknown])

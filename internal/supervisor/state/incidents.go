@@ -37,3 +37,11 @@ func joinLastInterruption(record *statepb.Segment, incident uint64, startMS int6
 	}
 	return startMS
 }
+
+// HasHeldFault reports whether the dead segment of record holds a known fault, or did until its repair.
+func HasHeldFault(record *statepb.Segment) bool {
+	if record.Condition == statepb.Condition_CONDITION_REPAIRED {
+		return !record.RepairedWithoutFault
+	}
+	return record.Condition != statepb.Condition_CONDITION_NONE && record.Condition != statepb.Condition_CONDITION_DOUBTFUL
+}

@@ -64,10 +64,28 @@ func (o *Observer) assignIncident(e *estimate.Estimate, segment grid.SegmentInde
 		incident = o.findShotIncident(e, segment)
 	}
 	if incident == 0 {
+		incident = o.findInferredIncident(e, segment)
+	}
+	if incident == 0 {
 		incident = o.Draft.AllocateID()
 	}
 	o.Times[segment].AssignedAt = o.Now
 	return incident
+}
+
+// findInferredIncident returns, for a segment whose own switches show no loss, the incident that a joined one has got
+// in this step, or 0. An open mark cuts off a whole section before any report does.
+func (o *Observer) findInferredIncident(e *estimate.Estimate, segment grid.SegmentIndex) uint64 {
+	if o.Draft.IsDead(segment) || timeline.IsDeadPhase(e.Timeline.GetSegment(segment).Phase) {
+		return 0
+	}
+	for _, member := range o.Walker.WalkClosed(o.Draft.IsClosed, segment).Segments {
+		if record := o.Draft.Segment(member); record.Dead && o.Times[member].AssignedAt == o.Now {
+			o.shareLoss(segment, []grid.SegmentIndex{member}, record.Incident)
+			return record.Incident
+		}
+	}
+	return 0
 }
 
 // getTripFinder returns one Finder for all the segments of e, so that each trip is collected once.

@@ -38,8 +38,8 @@ func areOutagesLogged(t *termView, s *sectionSupply) bool {
 			continue
 		}
 		record := t.Draft.Segment(segment)
-		if t.NeedsLossClocks(segment, s.lossTimes[index]) ||
-			isMuchEarlier(t.dateLoss(s.estimate, segment), state.GetOutageStartMS(record)) {
+		if _, isMoved := t.redateLoss(s.estimate, segment, state.GetOutageStartMS(record)); isMoved ||
+			t.NeedsLossClocks(segment, s.lossTimes[index]) {
 			return false
 		}
 		for member := range t.iterateRepresented(s.estimate, segment) {
@@ -53,6 +53,19 @@ func areOutagesLogged(t *termView, s *sectionSupply) bool {
 
 // isMuchEarlier reports that the wall time lostMS precedes startMS by enough to replace it as the start of an outage.
 func isMuchEarlier(lostMS, startMS int64) bool { return lostMS < startMS-lateReportAge.Milliseconds() }
+
+// redateLoss returns dateLoss, and whether that replaces startMS as the start of the present outage of segment. A start
+// that a delayed message has dated too early moves only if a bound on the age of the outage refutes it.
+func (t *termView) redateLoss(
+	e *estimate.Estimate, segment grid.SegmentIndex, startMS int64,
+) (lostMS int64, isMoved bool) {
+	lostMS = t.dateLoss(e, segment)
+	if isMuchEarlier(startMS, lostMS) && e.EstimateDeadTime(segment) > 0 {
+		deadTime, isBounded := e.GetDeadTime(segment)
+		return lostMS, isBounded && isMuchEarlier(startMS, t.Draft.WallMS()-deadTime.Milliseconds())
+	}
+	return lostMS, isMuchEarlier(lostMS, startMS)
+}
 
 // listChangingRecords returns a copy of the record of each segment of s that reconcileOutages must examine.
 // The result is valid until the next call.
@@ -120,7 +133,7 @@ func (o *Observer) reconcileOutages(e *estimate.Estimate, before *statepb.Segmen
 		}
 	default:
 		closedCount = max(0, closedCount-len(ended))
-		if lostMS := o.dateLoss(e, segment); closedCount == 0 && openCount > 0 && isMuchEarlier(lostMS, startMS) {
+		if lostMS, isMoved := o.redateLoss(e, segment, startMS); closedCount == 0 && openCount > 0 && isMoved {
 			startMS = lostMS
 		}
 	}
@@ -175,7 +188,9 @@ func (o *Observer) replaceOutages(e *estimate.Estimate, before *statepb.Segment,
 	for index, outage := range ended {
 		startMS, endMS := o.dateOutage(outage)
 		incident, isLogged := o.findLoggedIncident(segment, startMS, endMS)
-		switch {
+		switch loss := o.findSourceLoss(segment); {
+		case areClose(startMS, loss.GetSinceWallMs()): // The outage may have ended before the loss was logged.
+			incident = loss.GetIncident()
 		case isLogged:
 		case index == previousIndex:
 			incident = before.PreviousIncident
@@ -185,7 +200,7 @@ func (o *Observer) replaceOutages(e *estimate.Estimate, before *statepb.Segment,
 			incident = previous.Incident
 		default:
 			if incident = o.findContinuedIncident(e, segment, ended[index:]); incident == 0 {
-				incident = o.findIncident(o.Model.Segments[segment].Feeder, startMS)
+				incident = o.findIncident(e, o.Model.Segments[segment].Feeder, startMS)
 			}
 		}
 		previous.Incident, previous.EndWallMs = incident, endMS
@@ -193,13 +208,33 @@ func (o *Observer) replaceOutages(e *estimate.Estimate, before *statepb.Segment,
 	}
 }
 
+// findSourceLoss returns the present or the latest loss of the normal source of segment, or nil.
+func (o *Observer) findSourceLoss(segment grid.SegmentIndex) *statepb.SourceLoss {
+	if feeder := o.Model.Segments[segment].Feeder; feeder != grid.None {
+		return o.Draft.GetSourceLoss(o.Model.Feeders[feeder].Source)
+	}
+	return nil
+}
+
 func areClose(aMS, bMS int64) bool { return max(aMS-bMS, bMS-aMS) <= lateReportAge.Milliseconds() }
 
-// findIncident returns the incident of the feeder's last outage if that began at about startMS, or else a new one.
-func (o *Observer) findIncident(feeder grid.FeederIndex, startMS int64) uint64 {
-	if last := o.lastOutages[feeder]; !areClose(startMS, last.startMS) || last.incident == 0 {
-		o.lastOutages[feeder] = outageStart{o.Draft.AllocateID(), startMS}
+// findIncident returns the incident of the feeder's last outage, or of one of its present ones, if that began at about
+// startMS, or else a new one.
+func (o *Observer) findIncident(e *estimate.Estimate, feeder grid.FeederIndex, startMS int64) uint64 {
+	if last := o.lastOutages[feeder]; areClose(startMS, last.startMS) && last.incident != 0 {
+		return last.incident
 	}
+	var segments []grid.SegmentIndex
+	if feeder != grid.None {
+		segments = o.Model.Feeders[feeder].Segments
+	}
+	for _, segment := range segments {
+		if incident := state.GetIncident(o.Draft.Segment(segment)); incident != 0 && e.IsMeasured(segment) &&
+			areClose(startMS, o.dateLoss(e, segment)) {
+			return incident
+		}
+	}
+	o.lastOutages[feeder] = outageStart{o.Draft.AllocateID(), startMS}
 	return o.lastOutages[feeder].incident
 }
 

@@ -183,7 +183,8 @@ func (o *Observer) findReportedFuse(
 				o.showsClearing(incident, candidate, outcome) {
 				return sw, findLikeliestIncident(slices.DeleteFunc(slices.Clone(incidents),
 					func(other *statepb.LateralIncident) bool {
-						return state.FindCandidate(other, sw) == nil
+						own := state.FindCandidate(other, sw)
+						return own == nil || !o.showsClearing(other, own, outcome)
 					}), sw)
 			}
 		}

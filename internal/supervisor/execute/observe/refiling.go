@@ -85,6 +85,9 @@ func (o *Observer) refileOutages(s *sectionSupply) {
 		if !isDated || record.UnconfirmedOutageCount > 1 { // With a higher count, its records end in an earlier outage.
 			continue
 		}
+		if !bounds.overlaps(bounds) { // Its switches disagree on which outage this is, so no loss would ever match.
+			continue
+		}
 		loss := o.getSharedLoss(segment)
 		if !o.isCurrent(loss) {
 			loss.interval = bounds

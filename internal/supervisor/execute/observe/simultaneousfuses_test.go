@@ -131,3 +131,22 @@ func TestFaultFoundInADeadZoneEndsTheSearchOnlyBehindAnOpenFuse(t *testing.T) {
 		})
 	}
 }
+
+// The search for y keeps s-x as found open. The load of x is closer to that of z, which blows after s-x is replaced.
+func TestPatrolOfAReplacedFuseEndsNoLaterSearch(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddThreeLaterals)
+	removeFaultOfX := f.PlayFault("x")
+	f.PlayFault("y")
+	f.MarkPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	removeFaultOfX()
+	f.ReportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, "x")
+	f.ReplaceFuse("s-x")
+	f.AdvanceTime(leadertest.CompactionTime)
+	f.PlayFault("z")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ReportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND, "x")
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "whether x is logged as dead", f.GetSegment("x").Dead, false)
+	leadertest.ExpectEqual(t, "the number of searches that include s-z",
+		len(f.GetTerm().Draft.ListIncidentsOfSwitch(f.Model.SwitchByID["s-z"])), 2)
+}

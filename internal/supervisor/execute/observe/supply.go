@@ -384,6 +384,7 @@ func (o *Observer) endOutage(segment grid.SegmentIndex, update func(*statepb.Seg
 		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, state.GetIncident(record)
 		record.LostTestBeforeMs, record.LowLoad, record.Condition = 0, load, statepb.Condition_CONDITION_NONE
 		record.Unpatrolled, record.FaultFound, record.DeadBeforeMs = false, false, 0
+		record.RepairedWithoutFault = false
 		update(record)
 	})
 	o.Times[segment] = term.SegmentTimes{LostAfter: state.Never, ChangedBefore: o.Now}

@@ -121,6 +121,10 @@ func (r *RepairReport) hasFoundFault() bool {
 	return r.Finding == fenmarkv1.ReportRepairRequest_FINDING_FOUND
 }
 
+func (r *RepairReport) hasFoundNothing() bool {
+	return r.Finding == fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND
+}
+
 // recordFinding logs what report means for the laterals of its zones. It must precede the report's own records.
 func (h *Handler) recordFinding(report *RepairReport) {
 	for _, lateral := range h.ListUnpatrolled(report.segments, report.hasFoundFault()) {

@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/observe"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -119,6 +120,8 @@ func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIn
 		h.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 			record.RepairedMs = max(record.RepairedMs, report.arrivedMS)
 			if record.Dead {
+				isNamed := segment == report.segments[0] && !report.hasFoundNothing()
+				record.RepairedWithoutFault = !isNamed && !state.HasHeldFault(record)
 				record.Condition = statepb.Condition_CONDITION_REPAIRED
 			}
 		})

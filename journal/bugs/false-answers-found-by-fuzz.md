@@ -1,0 +1,22 @@
+# False answers that the new check found
+
+Found by the [check of answers](../true-answers.md), in `fuzz` and in `ice-days`. None of the fixes costs a restoration any time.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| One open mark began an incident for each segment behind it. | A segment shared a neighbour's incident only through a reported loss. | One with no reported loss takes the incident that a joined one has just got. | `TestOpenMarkBeforeAnyReportIsOneIncident` |
+| Each part of a suspect zone had the alarm "Fault in". | Isolating opens divide the zone, and each part was described alone. | It says "Possible fault" while another part has the same incident. | `TestEachPartOfASuspectZoneIsOnlyAPossibleFault` |
+| The report listed a patrolled, healthy segment as faulted. | Every repair report counted as a fault. | The record says whether anything placed a fault there. | `TestPatrolOfAHealthySegmentRecordsNoFault` |
+| An interruption began 6 s early. | A paused controller echoed an old stamp, and a start could only move earlier. | A bound on the age moves it later too. | `TestStartOfAnOutageThatAPauseHasDatedEarlyIsCorrected` |
+| A loss of a source with no leader was two incidents. | Outages that had ended were not moved to the source's incident. | A correction takes the incident of a loss, or of a present outage, with the same start. | `TestLossOfASourceThatEndsWithNoLeaderIsOneIncident` |
+| A withdrawn outage kept its part before a change of the model. | Only its last part was withdrawn. | A part that nothing continues is dropped. | `TestCorrectionWithdrawsThePartBeforeAModelChange` |
+| "Opening tie drops no customers", for 1,327. | The walk took a lost source for a supply. | An open counts only sources that are not lost. | `TestOpenOfTheTieThatBackfeedsALostSourceDropsItsLoad` |
+| A report of no fault gave a live lateral an interruption of 8,636 s, and **ended the search for another blown fuse.** | The report showed that its fuse had cleared one incident, and was then applied to the one with the nearest load. | It applies only to an incident for which it shows that. | `TestPatrolOfAReplacedFuseEndsNoLaterSearch` |
+
+Over DNP3, an outage whose switches disagreed on its number got a new incident at each report. It now keeps its own. That has no test of its own.
+
+## Open: `stopped-clock-misdates-interruption`
+
+A report is dated by its age when the leader logs it. After a suspend of the replicas, only a lower bound on that age is known, which was up to 12 s short.
+A new leader with another wall clock logs the step only once two cabinets have answered, and the report then moves the corrections of those first entries too.
+A correction would have to wait for a dated status, with a schedule that outlasts an election. That was not built. `TestSuspendOfTheReplicasShiftsNoInterruption` is expected to fail.
