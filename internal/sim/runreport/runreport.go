@@ -12,7 +12,6 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/report"
 	"fenmark.example/fenmark/internal/runfile/trace"
-	"fenmark.example/fenmark/internal/supervisor/topology"
 	"fenmark.example/fenmark/internal/zone"
 )
 
@@ -37,7 +36,6 @@ func WriteFiles(directory string, model *grid.Model, records []trace.Record) err
 type traceReplay struct {
 	report.Input
 	model  *grid.Model
-	walker *topology.Walker
 	closed []bool
 	// lostSources indexes SourceLosses for each lost source.
 	lostSources map[grid.SourceIndex]int
@@ -49,12 +47,17 @@ type traceReplay struct {
 	faultIncidents map[grid.SegmentIndex]uint64
 }
 
-// Build returns the report of a run. Each fault that trips protection, or whose segment is out for a transfer, is one
-// incident. So is each lost source, and each open by hand that de-energizes segments. Records that name no element of
-// model are ignored.
+// Build returns the report of a run.
 func Build(model *grid.Model, records []trace.Record) *report.Report {
+	return report.Build(BuildInput(model, records))
+}
+
+// BuildInput returns the interruptions of a run. Each fault that trips protection, or whose segment is out for a
+// transfer, is one incident. So is each lost source, and each open by hand that de-energizes segments. Records that
+// name no element of model are ignored.
+func BuildInput(model *grid.Model, records []trace.Record) report.Input {
 	r := &traceReplay{
-		Input: report.Input{Network: model.Name, CustomerCount: report.CountCustomers(model)}, model: model, walker: topology.NewWalker(model),
+		Input: report.Input{Network: model.Name, CustomerCount: report.CountCustomers(model)}, model: model,
 		closed: make([]bool, len(model.Switches)), open: map[grid.SegmentIndex]int{}, faultCounts: map[grid.SegmentIndex]int{},
 		faultIncidents: map[grid.SegmentIndex]uint64{}, lostSources: map[grid.SourceIndex]int{},
 	}
@@ -66,7 +69,7 @@ func Build(model *grid.Model, records []trace.Record) *report.Report {
 		if sw, ok := model.SwitchByID[record.Switch]; ok && record.Type == trace.TypeSwitch {
 			firstIndex := len(r.Interruptions)
 			r.closed[sw] = record.Position == trace.Closed
-			r.updateSupply(record.T, sw)
+			r.updateSupply(record.T, model.Switches[sw].Segments[:]...)
 			if begun := r.Interruptions[firstIndex:]; len(begun) > 0 && record.Cause != trace.CauseCommand {
 				r.assignIncident(begun)
 			}
@@ -98,7 +101,7 @@ func Build(model *grid.Model, records []trace.Record) *report.Report {
 		}
 	}
 	r.FusedSegments = report.ListFusedSegments(model, zone.IndexLaterals(model), r.Interruptions)
-	return report.Build(r.Input)
+	return r.Input
 }
 
 // assignIncident files the interruptions that one move began under the incident of their fault, or under a new one.
@@ -134,27 +137,36 @@ func (r *traceReplay) changeSource(now time.Duration, source grid.SourceIndex, i
 			report.SourceLoss{Incident: r.incidentCount, Source: r.model.Sources[source].ID, IsOpen: true})
 	}
 	for _, breaker := range r.model.Segments[bus].Switches {
-		r.updateSupply(now, breaker)
+		r.updateSupply(now, r.model.Switches[breaker].Across(bus))
 	}
-	if own := &r.model.Segments[bus]; own.Customers > 0 || own.KW > 0 {
-		r.setSupply(now, bus, isLive)
-	}
+	r.updateSupply(now, bus)
 	for index := firstIndex; index < len(r.Interruptions); index++ {
 		r.Interruptions[index].Incident = r.incidentCount
 	}
 }
 
-// updateSupply begins and ends the interruptions on both sides of sw.
-func (r *traceReplay) updateSupply(now time.Duration, sw grid.SwitchIndex) {
-	hasLiveSource := func(breaker grid.SwitchIndex) bool {
-		_, isLost := r.lostSources[r.model.Feeders[r.model.Switches[breaker].Heads].Source]
-		return !isLost
+// updateSupply begins and ends the interruptions of the segments that closed switches join to starts. The bus of a lost
+// source passes on the supply that a closed tie brings to one of its feeders.
+func (r *traceReplay) updateSupply(now time.Duration, starts ...grid.SegmentIndex) {
+	isLiveBus := func(segment grid.SegmentIndex) bool {
+		source := r.model.Segments[segment].Source
+		_, isLost := r.lostSources[source]
+		return source != grid.None && !isLost
 	}
-	for _, side := range r.model.Switches[sw].Segments {
-		component := r.walker.WalkClosed(func(other grid.SwitchIndex) bool { return r.closed[other] }, side)
-		isSupplied := slices.ContainsFunc(component.Breakers, hasLiveSource)
-		for _, member := range component.Segments {
-			r.setSupply(now, member, isSupplied)
+	for _, start := range starts {
+		members, isMember := []grid.SegmentIndex{start}, map[grid.SegmentIndex]bool{start: true}
+		for next := 0; next < len(members); next++ {
+			for _, sw := range r.model.Segments[members[next]].Switches {
+				if far := r.model.Switches[sw].Across(members[next]); r.closed[sw] && !isMember[far] && !isLiveBus(members[next]) {
+					members, isMember[far] = append(members, far), true
+				}
+			}
+		}
+		isSupplied := slices.ContainsFunc(members, isLiveBus)
+		for _, member := range members {
+			if own := &r.model.Segments[member]; own.Source == grid.None || own.Customers > 0 || own.KW > 0 {
+				r.setSupply(now, member, isSupplied)
+			}
 		}
 	}
 }
