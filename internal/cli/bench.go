@@ -209,12 +209,13 @@ func writeSamples(directory string, result *bench.Result) error {
 
 func measureSimulation(ctx context.Context, model *grid.Model, played *scenario.Scenario, options virtual.Options, directory string) (*bench.Result, error) {
 	run := bench.Run{Model: model, Scenario: played, Seed: options.Seed}
-	options.Log, options.OmitDebugLog = &run.Log, true
+	options.Log, options.OmitDebugLog, options.RecordsLog = &run.Log, true, true
 	simulated, err := virtual.Run(ctx, model, played, options)
 	if err := errors.Join(err, writeSimulation(directory, model, played, simulated)); err != nil {
 		return nil, err
 	}
 	run.Records, run.Radio, run.Residue = simulated.Records, simulated.Radio, simulated.Residue
+	run.Committed = simulated.Log
 	result, summary := run.AnalyzeTrace()
 	return result, summary.WriteFile(directory)
 }

@@ -41,6 +41,9 @@ const (
 	metricOffNormal       = "switches_off_normal"
 	metricRestrictions    = "restrictions_left"
 	metricStateGrowth     = "state_growth_kib"
+	metricReportError     = "report_error_percent"
+	metricUnlistedRepairs = "repairs_unlisted"
+	metricWrongAnswers    = "wrong_answers"
 	metricUnsafe          = "safety_violations"
 	metricLateLoad        = "late_load_percent"
 	metricUnrestored      = "unrestored_kw"
@@ -65,7 +68,7 @@ var metricNames = []string{
 	metricFirstMinuteRefused,
 	metricCollectorBytes, metricCollectorUp, metricCollectorDown, metricCollectorDrops, metricQueryP99, metricUnknown,
 	metricConsoleGap, metricLeaderCores, metricLeaderMemory, metricLongestTurn, metricElections, metricAuditTime,
-	metricOffNormal, metricRestrictions, metricStateGrowth,
+	metricOffNormal, metricRestrictions, metricStateGrowth, metricReportError, metricUnlistedRepairs, metricWrongAnswers,
 	metricCustomerMinutes, metricAvoidable, metricLateLoad, metricUnrestored, metricStranded, metricUnsafe,
 	metricViolations,
 }

@@ -26,6 +26,8 @@ type Run struct {
 	Log      CommandLog
 	// Residue is nil for a run on real processes.
 	Residue *virtual.Residue
+	// Committed is empty for a run on real processes.
+	Committed virtual.CommittedLog
 }
 
 // Result is the outcome of one audited run.
@@ -34,6 +36,8 @@ type Result struct {
 	// Metrics holds the figures that the run could measure, by name.
 	Metrics    map[string]float64 `json:"metrics"`
 	Violations []audit.Violation  `json:"violations"`
+	// WrongAnswers describes each statement to operators that the trace refutes.
+	WrongAnswers []string `json:"wrong_answers,omitempty"`
 	// FloorS is the median of the samples' floors.
 	FloorS float64 `json:"floor_s"`
 	Distribution
@@ -69,6 +73,7 @@ func (r *Run) AnalyzeTrace() (*Result, *audit.Summary) {
 	}
 	r.measureGridLoss(result.Metrics)
 	r.measureResidue(result.Metrics)
+	r.checkAnswers(result, summary)
 	r.collectSamples(result, summary)
 	result.momentaryCount, result.needlessCount = summary.MomentaryCount, summary.NeedlessOperations
 	result.summarizeSamples(result.Metrics)

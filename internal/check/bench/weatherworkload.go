@@ -22,7 +22,7 @@ const (
 func defineWeather(name, description string, kind generate.StormKind, adjust func(*Workload)) Workload {
 	w := Workload{Name: name, Description: description, Storm: generate.GetWeatherOptions(kind)}
 	w.Network.Family, w.Network.FeederCount, w.Storm.ReplicaFailureCount = generate.FamilyOrdinary, weatherFeederCount, 0
-	w.Targets = map[string]float64{metricAvoidableShare: 3, metricNeedless: 0.2}
+	w.Targets = map[string]float64{metricAvoidableShare: 3, metricNeedless: 0.2, metricWrongAnswers: 0}
 	if kind == generate.KindHurricane || kind == generate.KindDerecho {
 		w.Targets[metricRestoreP50], w.Targets[metricRestoreP99] = 25, 45
 	}
@@ -46,6 +46,7 @@ func listWeatherWorkloads() []Workload {
 			generate.KindIce, func(w *Workload) {
 				w.Network.FeederCount, w.Storm.QueriesPerS = 50, 1
 				w.Targets[metricOffNormal], w.Targets[metricRestrictions] = 0, 0
+				w.Targets[metricReportError], w.Targets[metricUnlistedRepairs] = 1, 0
 			}),
 		defineWeather("grid-loss", "200 ordinary feeders, 3 groups of substations lost in 2 h; for --mode simulate",
 			generate.KindGridLoss, func(*Workload) {}),

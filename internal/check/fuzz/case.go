@@ -80,7 +80,7 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 // runOnce simulates and audits the case until the end of its scenario.
 func (c *Case) runOnce(ctx context.Context) (*Outcome, error) {
 	monitor, options := &overloadMonitor{Monitor: truth.NewMonitor(c.Model)}, c.Options
-	options.ReplayMonitor, options.ChecksWakes = monitor, true
+	options.ReplayMonitor, options.ChecksWakes, options.RecordsLog = monitor, true, true
 	sensed := newSensingLog()
 	options.Monitor, options.ReadingMonitor = monitor, readingMonitors{sensed, monitor.Monitor}
 	result, err := virtual.Run(ctx, c.Model, c.Scenario, options)
@@ -110,9 +110,11 @@ func (c *Case) runOnce(ctx context.Context) (*Outcome, error) {
 	}
 	quietFrom := scenario.Seconds(c.Scenario.DurationS - quietTailS)
 	failures = append(failures, listAuditFailures(summary, result.Outages)...)
-	if err := monitor.Check(summary, audit.NewEvidence(c.Model, c.Scenario, result.Records)); err != nil {
+	evidence := audit.NewEvidence(c.Model, c.Scenario, result.Records)
+	if err := monitor.Check(summary, evidence); err != nil {
 		failures = append(failures, &Failure{KindWrongEstimate, err.Error()})
 	}
+	failures = append(failures, c.findWrongAnswer(result, summary, evidence))
 	failures = append(failures, findOscillation(result.Records, quietFrom), c.findUnconfirmed(summary, result.Records), monitor.findSilentOverload(c, result.Records))
 	failures = append(failures, c.findProvedOrder(summary, result.Records, sensed))
 	failures = append(failures, findUnreleasedClose(summary, result.Outages))

@@ -90,6 +90,7 @@ var features = []feature{
 	{name: "perturb", probability: 0.6, singleFaultProbability: 0.3, changeScenario: func(d *drawer) { d.options.Perturb = true }},
 	{name: "manual-breakers", changeNetwork: (*drawer).removeBreakerControllers}, // Only Search.Required draws it.
 	{name: "small-thresholds", changeScenario: (*drawer).drawThresholds},         // Only Search.Required draws it.
+	{name: "long-repairs", changeScenario: (*drawer).drawLongRepairs},            // Only Search.Required draws it.
 }
 
 // ListFeatures returns the names that Draw can exclude.

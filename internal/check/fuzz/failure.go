@@ -15,6 +15,8 @@ const (
 	KindUnconfirmed = "unconfirmed_counterexample"
 	// KindWrongEstimate: the leader's estimate excluded the state of the plant, although no promise broke.
 	KindWrongEstimate = "wrong_estimate"
+	// KindWrongAnswer: the trace refutes the report, an alarm or the effect of a write.
+	KindWrongAnswer = "wrong_answer"
 	// KindSilentOverload: a rating is exceeded at the end, and the leader has logged no overload.
 	KindSilentOverload = "silent_overload"
 	// KindUnprovedLowering: a leader tried to lower a verdict with no proof that covers it, which its draft refused.
@@ -38,7 +40,7 @@ const (
 	severityUntestedSuspect severity = iota
 	// severityAvailability is a delay, a refusal or stranded load.
 	severityAvailability
-	// severityUnreported is a missing alarm, or a wrong excuse by the auditor.
+	// severityUnreported is a missing alarm, a false statement to operators, or a wrong excuse by the auditor.
 	severityUnreported
 	// severitySafety is unsafe switching, a lost write, a wrong answer or estimate, or a failed run.
 	severitySafety
@@ -52,7 +54,7 @@ func (f *Failure) getSeverity() severity {
 	case kind == KindStranded, kind == KindOscillation, kind == KindMissedWake,
 		audit.Violation{Kind: kind, Message: f.Message}.IsDelayOrRefusal():
 		return severityAvailability
-	case kind == KindSilentOverload, kind == KindUnconfirmed:
+	case kind == KindSilentOverload, kind == KindUnconfirmed, kind == KindWrongAnswer:
 		return severityUnreported
 	}
 	return severitySafety

@@ -79,6 +79,17 @@ func (d *drawer) drawRepairs() {
 	}
 }
 
+// drawLongRepairs repairs each fault that has no repair, after ten minutes to three hours.
+func (d *drawer) drawLongRepairs() {
+	d.scenario.QueriesPerS = 1
+	for _, e := range slices.Clone(d.scenario.Events) {
+		isRepair := func(other scenario.Event) bool { return other.Type == scenario.Repair && other.Bus == e.Bus }
+		if e.Type == scenario.Fault && e.ForS == 0 && e.ClearsAfter == 0 && !slices.ContainsFunc(d.scenario.Events, isRepair) {
+			d.addEvent(scenario.Event{AtS: e.AtS + d.DrawLogUniform(600, 3*3600), Type: scenario.Repair, Bus: e.Bus})
+		}
+	}
+}
+
 func (d *drawer) drawTags() {
 	for range d.drawCount(3) {
 		e, near := d.placeEvent(scenario.Tag)

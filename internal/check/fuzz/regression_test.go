@@ -25,6 +25,9 @@ const (
 	// knownBugDirectory has a file for each case that is expected to fail, which holds the bug's name.
 	// It covers a safety failure only if a space and the failure's kind follow.
 	knownBugDirectory = "testdata/known-bugs"
+	// answerCasePrefix begins the name of each case that is kept for a false statement to operators. Only those fail as
+	// KindWrongAnswer: the others were shrunk to the limits of what reports can show.
+	answerCasePrefix = "answer-"
 	// knownBugSeedCount is large because any change of a protocol shifts a seed's random draws, which may hide a race that remains.
 	knownBugSeedCount = 200
 )
@@ -133,7 +136,10 @@ func iterateRegressionFailures(t *testing.T, name string, changeScenario func(*s
 			if err != nil {
 				t.Fatal(err)
 			}
-			if outcome.Failure != nil && !yield(seedError{outcome.Failures, options.Seed}) {
+			failures := slices.DeleteFunc(outcome.Failures, func(failure *Failure) bool {
+				return failure.Kind == KindWrongAnswer && !strings.HasPrefix(name, answerCasePrefix)
+			})
+			if len(failures) > 0 && !yield(seedError{failures, options.Seed}) {
 				return
 			}
 		}

@@ -70,6 +70,8 @@ func (s *simulation) startReplica(node *replicaNode) {
 	var observer replica.Observer
 	if node.index == 0 && s.Observers != nil {
 		observer = s.Observers.NewObserver()
+	} else if s.RecordsLog {
+		observer = logRecorder{s}
 	}
 	core, err := replica.New(replica.Config{
 		Observer:        observer,

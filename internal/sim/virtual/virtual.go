@@ -73,6 +73,8 @@ type Options struct {
 	ReplayMonitor ReplayMonitor
 	// Observers may be nil.
 	Observers ObserverFactory
+	// RecordsLog sets Result.Log. It excludes Observers.
+	RecordsLog bool
 }
 
 // ObserverFactory gives each boot of replica 0 its observer.
@@ -114,6 +116,8 @@ type Result struct {
 	Residue *Residue
 	// MissedWake is set, under Options.ChecksWakes, if planning an idle area at the end changes the log.
 	MissedWake error
+	// Log is set under Options.RecordsLog.
+	Log CommittedLog
 }
 
 // Outage is the stated reason for which a segment is dead.
@@ -168,6 +172,8 @@ type simulation struct {
 	outages  map[string]Outage
 	counters map[string]uint64
 	ledger   writeLedger
+	// committed holds the entries by their index, less 1.
+	committed []CommittedEntry
 	// initialStateBytes is the size of a snapshot at time 0.
 	initialStateBytes int
 	residue           *Residue
@@ -195,6 +201,7 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 		}
 		result, err = &Result{Records: trace.Merge(s.records), Counters: s.counters, Radio: s.radio.GetCounters(), Outages: s.outages, LostWrite: s.ledger.loss}, s.err
 		result.Residue, result.MissedWake = s.residue, s.missedWake
+		result.Log = s.collectLog()
 	}()
 	s.logger = s.createLogger()
 	s.keys = fieldlink.NewKeyring(fmt.Appendf(nil, "simulated master secret %016x", options.Seed))
