@@ -83,6 +83,9 @@ func (c *clusterReportCommand) Run(ctx context.Context, console *Console) error 
 			fmt.Fprintf(table, "SAIDI\t%.3f min\nSAIFI\t%.4f\nCAIDI\t%.1f min\n", response.SaidiMinutes, response.Saifi, response.CaidiMinutes)
 			fmt.Fprintf(table, "momentary interruptions\t%d\nMAIFI\t%.4f\n", response.MomentaryCustomers, response.Maifi)
 			fmt.Fprintf(table, "customers already out at the start\t%d\n", response.CarriedCustomers)
+			if count := response.UnidentifiedFuseCount; count > 0 {
+				fmt.Fprintf(table, "possible blown fuses, not identified or counted\t%d\n", count)
+			}
 		})
 	})
 }

@@ -199,5 +199,6 @@ func (s *Service) GetReport(ctx context.Context, request *fenmarkv1.GetReportReq
 		CustomerMinutes: built.CustomerMinutes, CustomerMinutesAvoided: built.AvoidedMinutes,
 		SaidiMinutes: built.SAIDI, Saifi: built.SAIFI, CaidiMinutes: built.CAIDI, Maifi: built.MAIFI,
 		SustainedCustomers: int64(built.SustainedCustomers), MomentaryCustomers: int64(built.MomentaryCustomers), CarriedCustomers: int64(built.CarriedCustomers),
+		UnidentifiedFuseCount: int32(built.UnidentifiedFuseCount),
 	}, err
 }

@@ -83,6 +83,7 @@ interface EventPage { events: HistoryEvent[]; nextBeforeVersion: string; csv: st
 interface StormReport {
   document: string; incidentCount: number; peakCustomersOut: number; customerMinutes: number; customerMinutesAvoided: number;
   saidiMinutes: number; saifi: number; caidiMinutes: number; maifi: number; momentaryCustomers: string; carriedCustomers: string; gaps: HistoryGap[];
+  unidentifiedFuseCount: number;
 }
 
 // The console's own types.

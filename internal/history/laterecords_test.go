@@ -198,3 +198,19 @@ func TestSuspendOfTheReplicasShiftsNoInterruption(t *testing.T) {
 		return nil
 	})
 }
+
+func TestReportNamesABlownFuseThatNobodyHasIdentified(t *testing.T) {
+	network := strings.NewReplacer(`70}`, `70}, {"id": "d", "customers": 5}`, `"from": "b", "to": "c"}`,
+		`"kind": "fuse", "from": "b", "to": "c"}, {"id": "s3", "kind": "fuse", "from": "b", "to": "d"}`).Replace(networkText)
+	const fault = `{"at_s": 1, "type": "fault", "bus": "c"}`
+	for events, expectedCount := range map[string]int{
+		fault: 1,
+		fault + `, {"at_s": 20, "type": "operator", "action": "mark_switch", "switches": ["s2"], "mode": "open"}`: 0,
+	} {
+		if _, built := playEvents(t, network, events); built.UnidentifiedFuseCount != expectedCount ||
+			len(built.Rows) != 1-expectedCount {
+			t.Errorf("after %s, UnidentifiedFuseCount is %d with %d rows, expected %d",
+				events, built.UnidentifiedFuseCount, len(built.Rows), expectedCount)
+		}
+	}
+}

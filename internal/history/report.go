@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -54,6 +55,8 @@ type collector struct {
 	laterals zone.LateralIndex
 	// servedCount is the number of customers served at the event last taken.
 	servedCount int
+	// searches holds the events that open the search for a blown fuse.
+	searches []*fenmarkv1.Event
 	// refutedCounts holds, by segment, how many of the next restorations are withdrawn.
 	refutedCounts map[string]int
 	// loggedCounts holds, by segment, the index in Interruptions below which its own were first logged after the events still to come.
@@ -98,6 +101,7 @@ func newCollector(current *state.State, from, to, now time.Time) *collector {
 
 func (c *collector) buildReport() *report.Report {
 	c.FusedSegments = report.ListFusedSegments(c.model, c.laterals, c.Interruptions)
+	c.UnidentifiedFuseCount = c.countUnidentifiedFuses()
 	return report.Build(c.Input)
 }
 
@@ -129,6 +133,8 @@ func (c *collector) addEvent(event *fenmarkv1.Event) {
 				End: c.convertTime(cmp.Or(event.RestoredUnixMs, event.UnixMs))})
 	case event.Kind == fenmarkv1.Event_KIND_SUPPLY_LOST:
 		c.loggedCounts[event.Element] = len(c.Interruptions)
+	case event.Kind == fenmarkv1.Event_KIND_CONDITION && strings.HasPrefix(event.Text, searchPrefix):
+		c.searches = append(c.searches, event)
 	case event.Kind == fenmarkv1.Event_KIND_OUTAGE_REVISED:
 		c.addEarlierPart(event)
 	case event.EarlierCustomersServed != nil:

@@ -76,6 +76,8 @@ type Input struct {
 	FusedSegments map[string]bool
 	// IsIncomplete means that some interruptions may be missing.
 	IsIncomplete bool
+	// UnidentifiedFuseCount is the number of times that a fuse may have blown in the period, with no known interruption.
+	UnidentifiedFuseCount int
 }
 
 // Class says how an interruption counts in the indices.

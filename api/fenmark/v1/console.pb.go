@@ -3252,8 +3252,10 @@ type GetReportResponse struct {
 	Gaps []*HistoryGap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// Customers who were already out when the period began.
 	CarriedCustomers int64 `protobuf:"varint,13,opt,name=carried_customers,json=carriedCustomers,proto3" json:"carried_customers,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The lateral incidents of the period for which no blown fuse is known. No figure counts their interruptions.
+	UnidentifiedFuseCount int32 `protobuf:"varint,14,opt,name=unidentified_fuse_count,json=unidentifiedFuseCount,proto3" json:"unidentified_fuse_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetReportResponse) Reset() {
@@ -3373,6 +3375,13 @@ func (x *GetReportResponse) GetGaps() []*HistoryGap {
 func (x *GetReportResponse) GetCarriedCustomers() int64 {
 	if x != nil {
 		return x.CarriedCustomers
+	}
+	return 0
+}
+
+func (x *GetReportResponse) GetUnidentifiedFuseCount() int32 {
+	if x != nil {
+		return x.UnidentifiedFuseCount
 	}
 	return 0
 }
@@ -3910,7 +3919,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x12FORMAT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vFORMAT_HTML\x10\x01\x12\x0e\n" +
 	"\n" +
-	"FORMAT_CSV\x10\x02\"\x9a\x04\n" +
+	"FORMAT_CSV\x10\x02\"\xd2\x04\n" +
 	"\x11GetReportResponse\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12%\n" +
 	"\x0eincident_count\x18\x02 \x01(\x05R\rincidentCount\x12,\n" +
@@ -3925,7 +3934,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	" \x01(\x03R\x12sustainedCustomers\x12/\n" +
 	"\x13momentary_customers\x18\v \x01(\x03R\x12momentaryCustomers\x12*\n" +
 	"\x04gaps\x18\f \x03(\v2\x16.fenmark.v1.HistoryGapR\x04gaps\x12+\n" +
-	"\x11carried_customers\x18\r \x01(\x03R\x10carriedCustomers2\x9c\a\n" +
+	"\x11carried_customers\x18\r \x01(\x03R\x10carriedCustomers\x126\n" +
+	"\x17unidentified_fuse_count\x18\x0e \x01(\x05R\x15unidentifiedFuseCount2\x9c\a\n" +
 	"\x0eConsoleService\x12K\n" +
 	"\n" +
 	"GetSession\x12\x1d.fenmark.v1.GetSessionRequest\x1a\x1e.fenmark.v1.GetSessionResponse\x12C\n" +

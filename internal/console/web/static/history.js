@@ -75,7 +75,10 @@ function renderReport(report) {
     ["Momentary interruptions", formatCount(report.momentaryCustomers)], ["SAIDI", `${report.saidiMinutes.toFixed(3)} min`],
     ["SAIFI", report.saifi.toFixed(4)], ["MAIFI", report.maifi.toFixed(4)],
   ]), report.carriedCustomers !== "0" && node("p.empty", null,
-    `${formatCount(report.carriedCustomers)} customers were already out when the period began. Their minutes within it count, and SAIFI and MAIFI leave them to the earlier period.`)];
+    `${formatCount(report.carriedCustomers)} customers were already out when the period began. Their minutes within it count, and SAIFI and MAIFI leave them to the earlier period.`),
+  report.unidentifiedFuseCount > 0 && node("p.empty", null,
+    `Interruptions of unknown length, which no figure counts: ${formatCount(report.unidentifiedFuseCount)}. ` +
+    "Each time, a fuse may have blown, and nobody has reported which.")];
 }
 
 /** @param {Route} route @param {boolean} isCurrent @param {string} label */
