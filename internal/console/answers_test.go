@@ -9,6 +9,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/changes"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -43,21 +44,51 @@ func TestAlarmOmitsAnOldAnswerOfTheLeader(t *testing.T) {
 	}
 }
 
-func TestRankingOmitsAnOldAnswerOfTheLeader(t *testing.T) {
-	model, now, entry := generateModel(t, 8), time.UnixMilli(100_000_000), &statepb.Entry{}
-	addIncident(entry, model, 0, statepb.Segment{})
-	current, segment, links := state.Restore(model, 0, 1, entry), model.Feeders[0].Segments[0], newLinkSurvey(model)
-	logged := links.newAdvisor(current, topology.NewWalker(model)).ExplainSegment(segment)
-	answer := leaderAnswer{reason: plan.Reason{Cause: plan.CauseUntestable}, answeredAt: now.Add(-time.Hour)}
-	input := surveyInput{links: links, wallTime: now, provedAt: now, answers: leaderAnswers{
-		0: {map[leaderQuery]leaderAnswer{buildLeaderQuery(current, segment, logged): answer}},
-	}}
-	knownbug.ExpectFailure(t, "ranking-uses-old-causes", func() error {
-		if newFeederIndex(current, changes.NewTracker(current)).refreshFeeders(input)[0].repairs.dead[0].needsLineTest {
-			return errors.New("the ranking takes a segment to need a line test, by an answer that is an hour old")
+// findRepairFacts returns the facts of the first feeder, whose first segment is dead with record. Unless cause is
+// empty, the leader gave it an hour ago. orders are open.
+func findRepairFacts(t *testing.T, record statepb.Segment, cause string, orders ...*statepb.Order) *repairFacts {
+	model, now, entry := generateModel(t, 8), time.UnixMilli(100_000_000), &statepb.Entry{Orders: orders}
+	addIncident(entry, model, 0, record)
+	for _, other := range model.Feeders[0].Segments[1:] {
+		entry.Segments = append(entry.Segments, &statepb.Segment{Index: int32(other), Dead: true, Incident: 1})
+	}
+	current, links := state.Restore(model, 0, 1, entry), newLinkSurvey(model)
+	input := surveyInput{links: links, wallTime: now, provedAt: now}
+	if cause != "" {
+		input.answers = leaderAnswers{0: {map[leaderQuery]leaderAnswer{}}}
+		for _, segment := range model.Feeders[0].Segments {
+			logged := links.newAdvisor(current, topology.NewWalker(model)).ExplainSegment(segment)
+			input.answers[0].byQuery[buildLeaderQuery(current, segment, logged)] = leaderAnswer{
+				reason: plan.Reason{Cause: cause}, answeredAt: now.Add(-time.Hour),
+			}
+		}
+	}
+	return newFeederIndex(current, changes.NewTracker(current)).refreshFeeders(input)[0].repairs
+}
+
+func TestRankingTakesTheNeedForALineTestFromTheLog(t *testing.T) {
+	if findRepairFacts(t, statepb.Segment{}, plan.CauseUntestable).dead[0].needsLineTest {
+		t.Error("a segment with no restriction needs a line test, by an answer that is an hour old")
+	}
+	unproved := statepb.Segment{Restriction: &statepb.Restriction{Counted: statepb.Restriction_VERDICT_UNPROVED}}
+	if !findRepairFacts(t, unproved, "").dead[0].needsLineTest {
+		t.Error("with no answer of the leader, an unproved segment needs no line test")
+	}
+}
+
+func TestRankingOmitsTheReservationOfAnEndedOrder(t *testing.T) {
+	checkNoReservation := func(orders ...*statepb.Order) error {
+		for _, obstacle := range findRepairFacts(t, statepb.Segment{}, advice.CauseOrder, orders...).obstacles.ofSwitches {
+			if obstacle.Cause == advice.CauseOrder {
+				return errors.New("the ranking waits for an order, by an answer that is an hour old")
+			}
 		}
 		return nil
-	})
+	}
+	if err := checkNoReservation(); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, "ranking-uses-old-causes", func() error { return checkNoReservation(&statepb.Order{Id: 9}) })
 }
 
 func TestLeaderIsAskedAboutEveryFeederInDemandAndFewOthers(t *testing.T) {

@@ -61,7 +61,7 @@ func (s feederSurveyor) copyRepairFacts() *repairFacts {
 	}
 	for _, segment := range s.deadSegments {
 		startMS := state.GetOutageStartMS(s.current.Segment(segment))
-		facts.dead = append(facts.dead, deadSegment{segment, startMS, advice.NeedsLineTest(s.leaderCauses[segment])})
+		facts.dead = append(facts.dead, deadSegment{segment, startMS, s.needsLineTest(segment)})
 	}
 	for _, sw := range s.model.Feeders[s.feeder].Switches {
 		if s.current.IsClosed(sw) == s.model.Switches[sw].NormallyOpen {
@@ -78,6 +78,24 @@ func (s feederSurveyor) copyRepairFacts() *repairFacts {
 		}
 	}
 	return facts
+}
+
+// needsLineTest reports that no close without a line test may supply the dead segment. The leader's answer may be old,
+// or absent, so the log decides what it can, and must show a reason for that answer.
+func (s feederSurveyor) needsLineTest(segment grid.SegmentIndex) bool {
+	record := s.current.Segment(segment)
+	isUnproved := func(verdict statepb.Restriction_Verdict) bool {
+		return verdict == statepb.Restriction_VERDICT_UNPROVED || verdict == statepb.Restriction_VERDICT_PROVISIONAL
+	}
+	if isUnproved(max(record.Restriction.GetCounted(), record.Restriction.GetImposed())) {
+		return record.Condition == statepb.Condition_CONDITION_NONE
+	}
+	hasReason := func(member grid.SegmentIndex) bool {
+		own := s.current.Segment(member)
+		return own.Restriction != nil || own.LostTestBeforeMs != 0 || own.Unpatrolled ||
+			len(s.current.FailedTestsOf(member)) > 0 || len(s.current.ListIncidentsOfSegment(member)) > 0
+	}
+	return advice.NeedsLineTest(s.leaderCauses[segment]) && slices.ContainsFunc(s.deadSegments, hasReason)
 }
 
 func (f openFault) describeRepair(model *grid.Model) *fenmarkv1.Repair {

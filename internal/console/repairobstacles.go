@@ -59,7 +59,8 @@ func (s feederSurveyor) findRepairObstacles() repairObstacles {
 		putObstacle(found.ofSwitches, feeder.Breaker, s.advisor.FindSwitchObstacle(feeder.Breaker))
 	}
 	for _, segment := range s.deadSegments {
-		if s.leaderCauses[segment] == advice.CauseOrder && !s.current.IsUnderOrder(segment) {
+		if s.leaderCauses[segment] == advice.CauseOrder && !s.current.IsUnderOrder(segment) && s.current.CountOrders() > 0 {
+			s.expireBy(s.wallTime.Add(distantReadLifetime)) // That order may be on any feeder.
 			found.addReservation(s.current, segment)
 		}
 	}

@@ -14,7 +14,9 @@ A first version waited 2 s, after which the Go client leaves a replica: with a s
 **Cost.** The leader explains up to 512 feeders a refresh for each replica with readers, within the fifth of a turn that lists may take. The rotation through the other feeders drops from 16 to as few as 4 a refresh.
 A whole list of thousands of alarms has the leader's cause for only some.
 
-**Still open, as `ranking-uses-old-causes`.** The ranking of repairs uses the last answer at any age, to know which segments need a line test or wait for an order's reservation. Without it, the ranking would assume that none does.
+**The ranking of repairs** used the last answer at any age, or none, to know which segments need a line test. It now takes an unproved verdict from the log, and an answer only while the log shows a reason for it on that feeder (`TestRankingTakesTheNeedForALineTestFromTheLog`).
+
+**Still open, as `ranking-uses-old-causes`.** While any order is open, the ranking uses the last answer on whether a segment waits for a reservation. Only the leader computes reservations, so the log cannot decide that.
 The leader itself reuses an explanation for 5 s, unless the area is planned again.
 
 **Tests.** `TestAlarmOmitsAnOldAnswerOfTheLeader` and `TestLeaderIsAskedAboutEveryFeederInDemandAndFewOthers`.
