@@ -1,6 +1,9 @@
 package evidence
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A bolted fault collapses the voltage behind it. So a terminal with MayCollapse reports a loss before the trip, and
 // none at all for a supply that meets such a fault. Its segment can take fault current of its own in both cases.
@@ -58,7 +61,7 @@ func (z *Zone) mayEndLatestSupply(h history) bool {
 func (z *Zone) judgeHiddenEntry(t *Terminal, isBeyond bool) (result Judgement) {
 	switch {
 	case t.SupplyUntil < z.EnergizedBy:
-	case t.Report == nil || t.Report.SampledAfter <= z.EnergizedBy+z.getWindow():
+	case t.Report == nil || cmp.Or(t.Continuation, t.Report).SampledAfter <= z.EnergizedBy+z.getWindow():
 		if t.IsSilent {
 			return Judgement{Reason: SwitchSilent}
 		}

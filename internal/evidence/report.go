@@ -94,6 +94,8 @@ type Terminal struct {
 	// Report is nil if the switch has never reported.
 	Report   *Report
 	Baseline Baseline
+	// Continuation, unless nil, is a later report with other numbers, which adds no event to Report.
+	Continuation *Report
 	// HasIndicator and IsProtective are those of the model.
 	HasIndicator, IsProtective bool
 	// IsSilent means that the controller has exceeded its silence timeout, so its report is not merely late.

@@ -10,7 +10,8 @@ A first version took a flag within 200 ms of a loss for a late one, and ended th
 
 A tester (a model) then found that the fix stranded the healthy segment beyond such a fault, at a `sense_ms` of 1,400. The switch between them lagged in its count, and its record was restarted before it had shown that no shot passed it. That restart now waits for the lockout, and twice `sense_ms` (`bolted-fault-reclose-strands-far-side`). The second wait alone failed at once, with a restart between a shot and its report. With both, seeds 1 and 2 pass and seed 3 still fails, so the case stays expected to fail. In one run on real processes the far side was restored, and the near side stayed `unproved`: the inserted loss preceded the true return of the other side, which ended the history. It now follows it (`TestShotThatShowsOnOneSideKeepsTheHistory`). The tester's script then passed 4 of 6 runs.
 
-The restart could also come between a commanded close and its report, and so erase the proof that no current had passed. It now waits for such a close. A wait until the far side was judged, tried first, changed nothing.
+The restart could also come between a commanded close and its report, and so erase the proof that no current had passed. It now waits for such a close. A wait until the far side was judged, tried first, changed nothing by itself.
+With the other waits it ends the case: seeds 4 and 7 of the first 8 failed, and now none of 24. The breaker's close had counted as a possible supply of the far side, whose judgement then outlasted those waits.
 
 **Left open,** and [mostly fixed since](collapse-hides-fault.md). A zone is judged while the collapsed fault still burns. A second fault that begins before the trip is then cleared until its flag is reported (`fault-during-collapse-is-cleared`), or for good if it lies nearer the source, where one flag covers both (seed 54000170). A zone behind a silent switch learns nothing of a supply that met a bolted fault (seed 54000060).
 

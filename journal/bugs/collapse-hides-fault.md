@@ -37,7 +37,9 @@ Seed 54000335 passed before these. The estimate also counted a recloser as certa
 
 **Cost.** An unanswered close of a silent breaker or recloser leaves its zone `unproved`. So does a recloser's failure for the zones above it, if the faulted zone has a fuse.
 A first version counted every flagged recloser that had not tripped. With no fuse, the other history is a masked fault, so restoration is due, and the rule was narrowed.
-It also held the zones above a recloser that a shot passed toward a fault which had begun in the dead time, in both simulated storms that were played (543 and 545). It now applies only to the end of a lasting supply.
+It also held the zones above a recloser that a shot passed toward a fault which had begun in the dead time, in both simulated storms that were played (543 and 545). It now applies only to the end of a lasting supply, and to a device that was still closed (55000298).
+A record that the supervisor restarts only to align its counts has no gap, so it still counts as covering a supply (55000040).
+Three of the 377 seeds from 55000001 pass before these rules and strand load with them: 55000292 has a loop, and in 55000297 and 55000315 a controller or the majority fails during the added wait.
 
 **What remains** is `latched-flag-hides-trip-beside-fuse` (54000329, and 79000005 of `--ordinary --practices`): a fuse blows, and the protection above it trips for a second fault within `sense_ms`.
 Every flag on the path rises once, the fuse has no sensor, and the voltages fall together. One fault on the trunk beside that fuse gives the same readings, and promise 6 requires the zones above it to be restored.

@@ -129,10 +129,10 @@ func (v latchView) mayHaveTrippedLate(sw grid.SwitchIndex, losses []evidence.Los
 		})
 }
 
-// dropOldFlags returns the losses that have flags of overlapping trips, each with only those flags.
+// dropOldFlags returns the losses of a closed switch that have flags of overlapping trips, each with only those flags.
 func (v latchView) dropOldFlags(losses []evidence.Loss) (flagged []evidence.Loss) {
 	for _, loss := range losses {
-		if loss.Passages = loss.ListRecentFlags(v.getTripSettings()); len(loss.Passages) > 0 {
+		if loss.Passages = loss.ListRecentFlags(v.getTripSettings()); loss.WasClosed && len(loss.Passages) > 0 {
 			flagged = append(flagged, loss)
 		}
 	}

@@ -71,6 +71,16 @@ func (r reader) getReplacedReport(sw grid.SwitchIndex, raisedMS uint64) *evidenc
 	return report
 }
 
+// continuesReplacedRecord reports that the record of sw begins with the last event of its replaced one, and has no other.
+func (r reader) continuesReplacedRecord(sw grid.SwitchIndex) bool {
+	record, events := r.Draft.Switch(sw), r.Draft.Observation(sw).Events
+	if record.Replaced.Cabinet != record.Cabinet || len(events) != 1 {
+		return false
+	}
+	replaced := state.DecodeEvents(nil, record.Replaced.Observation)
+	return replaced[len(replaced)-1].Sequence == events[0].Sequence
+}
+
 // awaitsNewRecord reports that x would clear an unproved segment by the end of a silence, although the controller that
 // has returned has a new cabinet, of which the log holds nothing yet.
 func (j *Judge) awaitsNewRecord(x *examination) bool {

@@ -168,6 +168,9 @@ func (v zoneView) buildTerminal(
 		ClosedUntil: v.getClosedUntil(sw), SupplyUntil: evidence.Never, ProtectionUntil: evidence.Never,
 	}
 	if replaced := v.getReplacedReport(sw, v.raisedMS); replaced != nil && !v.holdsLoss(&t) {
+		if v.continuesReplacedRecord(sw) {
+			t.Continuation = t.Report
+		}
 		t.Report = replaced
 	}
 	if t.Report != nil && ignoresFlags {

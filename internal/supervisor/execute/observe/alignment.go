@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
@@ -87,7 +88,7 @@ func (o *Observer) reviewAlignment(sw grid.SwitchIndex) {
 
 // mayRestartRecord reports that sw has been sampled since the last change of segment. A real device beyond a bolted
 // fault senses none of its shots. Its record is kept until it has shown that no current passed it in those, or
-// in a close that is under way.
+// in a close that is under way, and until its far side has been judged by it.
 func mayRestartRecord(t *termView, sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	sampledAfter, changedBefore := t.Links.Link(sw).SampledAfter, t.Times[segment].ChangedBefore
 	if !t.Model.Switches[sw].LatchedFlags {
@@ -96,7 +97,9 @@ func mayRestartRecord(t *termView, sw grid.SwitchIndex, segment grid.SegmentInde
 	isClosing := func(other grid.SwitchIndex) bool {
 		return other != sw && t.Draft.Switch(other).Pending.GetClose() && !t.Contacts.IsSilent(other)
 	}
+	farVerdict := t.Draft.Segment(t.Model.Switches[sw].Across(segment)).Restriction.GetCounted()
 	return sampledAfter > changedBefore+2*switchio.GetGroupWindow(t.Settings.SenseTime) &&
+		farVerdict != statepb.Restriction_VERDICT_PENDING &&
 		!slices.ContainsFunc(t.Draft.Laterals.ListOuterSwitches(t.Model, segment), isClosing) &&
 		t.FindAwaitedLockout(segment) == grid.None
 }
