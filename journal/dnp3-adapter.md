@@ -123,3 +123,6 @@ Near 50, that seed restarted none and kept every promise, as did the release. Se
 Six outstations built on opendnp3, with its default database but timed event variations, passed `check` and restored a feeder after a
 lockout, both polled and unsolicited. With its default variations, which have no time, each change ends the history. Accepting such events was not built:
 the filter of repeats and the rule for a flag that rises again both use the device's times.
+
+A master can ask for a variation, though. With `request_times` in the map, each poll first reads the mapped kinds of event with their times. Six outstations of opendnp3 3.1.2 with an unchanged default database then passed `check`,
+and restored a feeder after a lockout, on real processes. Without it `check` refuses them by name. It is an option because a device may lack those objects, and an unsolicited response always has the default variation.

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/adapter/pointmap"
+	"fenmark.example/fenmark/internal/dnp3/application"
 	"fenmark.example/fenmark/internal/dnp3/master"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -70,6 +71,8 @@ type Adapter struct {
 	random     *rand.Rand
 	master     *master.Master
 	output     Output
+	// pollObjects reads the events, and then the static values.
+	pollObjects []byte
 
 	durable     durableState
 	isStateDue  bool
@@ -103,7 +106,8 @@ func New(config Config, now time.Duration) (*Adapter, error) {
 			MasterAddress: points.MasterAddress, OutstationAddress: points.OutstationAddress,
 			ResponseTimeout: ResponseTimeout, StaleReadCount: maxStaleSequenceCount,
 		}),
-		image: newImage(points), evidence: newEvidence(), faultMeter: faultMeter{faultCurrentAt: never},
+		pollObjects: append(points.EncodeEventRead(), application.EncodeClasses(0)...),
+		image:       newImage(points), evidence: newEvidence(), faultMeter: faultMeter{faultCurrentAt: never},
 	}
 	return a, a.restoreState(now)
 }

@@ -18,9 +18,6 @@ const maxStaleSequenceCount = 2
 // historyIndications each mean that the device may have missed or discarded an event.
 const historyIndications = application.DeviceRestart | application.EventOverflow | application.ConfigurationCorrupt
 
-// pollObjects reads the events, and then the static values.
-var pollObjects = application.EncodeClasses(1, 2, 3, 0)
-
 // association schedules the requests to the device.
 type association struct {
 	isConnected bool
@@ -126,7 +123,7 @@ func (a *Adapter) sendNextRequest(now time.Duration) {
 		s.nextPollAt = now + (a.config.SenseTime-2*a.points.ReportTime)/pollsPerBudget
 		s.pollSentAt, s.hasSelected, s.hasPolledEvents = now, false, false
 		clear(a.image.polled)
-		a.master.SendRequest(now, application.Read, pollObjects)
+		a.master.SendRequest(now, application.Read, a.pollObjects)
 	}
 }
 

@@ -300,6 +300,7 @@ func (a *Adapter) recordChanges(now time.Duration, changes []change) {
 			a.recordEvent(event)
 		}
 	}
+	var hasLost [2]bool // One side can show a brief supply after the other has shown its end.
 	for _, c := range changes {
 		event := a.beginEvent(now)
 		switch side := slices.Index(voltageSignals, c.signal); {
@@ -309,12 +310,12 @@ func (a *Adapter) recordChanges(now time.Duration, changes []change) {
 		case side < 0:
 			continue
 		case c.isOn:
-			e.isPassageOpen = e.isPassageOpen && e.passedAt == now && e.lostAt != now
+			e.isPassageOpen = e.isPassageOpen && e.passedAt == now && !hasLost[side]
 			e.returnedAt, event.Live[side] = now, true
 		default:
 			// No device reports a sag, and a loss without one would count as no trip's.
 			e.lostAt, e.lostAtMS[side], event.Live[side], event.HasSag = now, c.timeMS, false, true
-			event.LossCounts[side] = r.Event.LossCounts[side] + 1
+			event.LossCounts[side], hasLost[side] = r.Event.LossCounts[side]+1, true
 		}
 		a.recordEvent(event)
 	}

@@ -371,3 +371,62 @@ func TestOpenThatPrecedesTheAnswerToItsOperateIsAPersons(t *testing.T) {
 		t.Fatalf("got %+v, expected an open by hand", f.reading.Event)
 	}
 }
+
+func TestOpenSwitchKeepsItsHistoryAtALossWhileFlagged(t *testing.T) {
+	f := createFixture(t, "recloser", true) // It cannot reset its flags.
+	f.closeAndSupply()
+	f.beginFault(pointmap.FaultForward)
+	f.advanceTime(50 * ms)
+	f.tripRecloser()
+	f.advanceTime(time.Second)
+	f.setSignal(pointmap.FromVoltage, pointmap.Off)
+	f.advanceTime(time.Second)
+	if f.expectCabinetCount(1); f.groupLastLoss(0).Passage != switchio.NoPassage {
+		t.Fatalf("got %+v, expected a loss with no passage", f.events)
+	}
+}
+
+func TestShotWhoseSidesLagKeepsTheHistory(t *testing.T) {
+	f := createFixture(t, "recloser", false)
+	f.replaceMap(func(m *pointmap.Map) { m.ReportTime, f.config.SenseTime = 130*ms, 300*ms })
+	f.closeAndSupply()
+	loseBothSides(f)
+	f.advanceTime(time.Second)
+	f.setSignal(pointmap.ToVoltage, pointmap.On)
+	f.advanceTime(80 * ms)
+	f.setSignal(pointmap.FaultForward, pointmap.On)
+	f.setSignal(pointmap.ToVoltage, pointmap.Off)
+	f.advanceTime(40 * ms)
+	f.setSignal(pointmap.FromVoltage, pointmap.On)
+	f.advanceTime(80 * ms)
+	f.setSignal(pointmap.FromVoltage, pointmap.Off)
+	f.advanceTime(time.Second)
+	if f.expectCabinetCount(1); f.countPassages() != 1 {
+		t.Fatalf("got %+v, expected one passage", f.events)
+	}
+}
+
+func TestFlagIsResetAsSoonAsLocalModeEnds(t *testing.T) {
+	f := createFixture(t, "recloser", false)
+	f.closeAndSupply()
+	f.setSignal(pointmap.Local, pointmap.On)
+	f.advanceTime(time.Second)
+	f.setSignal(pointmap.FaultForward, pointmap.On)
+	f.advanceTime(time.Second)
+	f.setSignal(pointmap.Local, pointmap.Off)
+	if f.advanceTime(time.Second); f.device.GetState(pointmap.FaultForward) != pointmap.Off {
+		t.Fatalf("the flag is still set after %+v", f.device.Operations)
+	}
+}
+
+func TestPollRequestsTheTimesOfTheMappedEvents(t *testing.T) {
+	f := createFixture(t, "recloser", false)
+	f.replaceMap(func(m *pointmap.Map) { m.RequestsTimes, m.IsUnsolicited = true, false })
+	objects, err := (&application.Fragment{Function: application.Read, Objects: f.pollObjects}).ParseObjects()
+	timedBinary := slices.Index(objects.Types, application.ObjectType{Group: 2, Variation: 2})
+	if err != nil || timedBinary < 0 || timedBinary > slices.Index(objects.Types, application.GetClassType(1)) {
+		t.Fatalf("the poll reads %v with the error %v, expected timed events before the classes", objects.Types, err)
+	}
+	f.closeAndSupply()
+	f.expectCabinetCount(1)
+}

@@ -147,6 +147,8 @@ func (a *Adapter) findAmbiguity(now time.Duration, changes []change) string {
 	case hasPassage || lossIndex < 0:
 	case a.isWithLatestPassage(now, changes[lossIndex]) && e.isPassageOpen && !hasReturn: // The same trip.
 	case a.followsEndedFault(changes[lossIndex]):
+	case !last.Closed && e.lostAt >= e.passedAt && !slices.ContainsFunc(changes, change.isClose):
+		// The passage had its loss, and none has been possible since.
 	case e.isFlagged() || now-e.flaggedAt <= window:
 		return "voltage was lost while a fault flag was still set"
 	case now-e.passedAt <= overlapTime && e.lostAt < e.passedAt:

@@ -178,7 +178,7 @@ func (a *Adapter) advanceOperations(now time.Duration) {
 func (a *Adapter) scheduleReset(now time.Duration) {
 	isFlagged := slices.ContainsFunc(flagSignals, func(name pointmap.SignalName) bool { return a.evidence.isOn[name] })
 	if isFlagged && a.reset == nil && now >= a.nextResetAt && a.points.HasControl(pointmap.ResetFault) &&
-		a.hasLease(now) {
+		a.hasLease(now) && !a.durable.Reading.Local {
 		a.reset = &operation{Request: switchio.Request{Deadline: now + resetInterval}, Control: pointmap.ResetFault}
 		a.nextResetAt = now + resetInterval
 	}

@@ -23,3 +23,14 @@ The lowest of all recent samples as the load: it is 0 for 5 s after each outage 
 **Cost.** A trip that takes slightly more than `sense_ms`, with neither kind of evidence, now always ends the history. Before, that depended on the phase of the polls.
 
 **Tests.** `TestMeterShowsWhetherAFlaggedFaultHasEnded`, `TestSecondFaultAfterAnEndedOneIsNotTakenForEnded` and `TestMeterKeepsTheEvidenceOfAnEarlierFlag`.
+
+## Three more needless ends of a history
+
+| how it showed | fix | why no passage is missed | test |
+| --- | --- | --- | --- |
+| With late points, one side showed a whole shot before the other showed its start (55000208, 55000350). The first side's loss ended the passage for both. | Only a loss of the same side ends it. | A flag comes within `report_ms` of its loss, which waits that long, so a flag of that side's earlier supply is recorded with that loss. | `TestShotWhoseSidesLagKeepsTheHistory` |
+| A tripped recloser lost its source side while its flag was still set (55000352, 79000027). | An open switch whose passage has had its loss keeps its history. | No current passes it. | `TestOpenSwitchKeepsItsHistoryAtALossWhileFlagged` |
+| A flag rose in local mode, and the next reset was tried only after 10 s (55000112). | The reset waits for the end of local mode. | | `TestFlagIsResetAsSoonAsLocalModeEnds` |
+
+The tester's dip was not reproduced. In 114 simulated variants, with a loss of the source of 30 to 300 ms within 1.3 s of a fault, four strand a segment, before and after these fixes.
+In each, a dip of 30 ms ends within `sense_ms` before the trip. The trip then counts for that loss too, which has no exit, so the first segment is `faulted`. That is left open.

@@ -31,6 +31,8 @@ type survey struct {
 	// events holds the first fragment of those in the device's buffer.
 	events        []application.Value
 	hasReadEvents bool
+	// isEventReadRefused means that the device lacks an object that the adapter would request.
+	isEventReadRefused bool
 }
 
 // CheckDevice reads a device's static values, and prints each mapped point, the delay and what is missing.
@@ -67,8 +69,12 @@ func CheckDevice(
 		if slices.ContainsFunc(s.events, func(event application.Value) bool {
 			return !event.HasTime && slices.Contains(points.Signals[name].Points, event.Point)
 		}) {
-			problems = append(problems, fmt.Sprintf("%s: an event has no time; set a variation with time", name))
+			problems = append(problems, fmt.Sprintf("%s: an event has no time; set request_times in the map, or a variation with time",
+				name))
 		}
+	}
+	if points.RequestsTimes && s.isEventReadRefused {
+		problems = append(problems, "the device refuses the read of request_times; set a variation with time instead")
 	}
 	if s.indications&application.ConfigurationCorrupt != 0 {
 		problems = append(problems, "the device reports a corrupt configuration")
@@ -186,7 +192,7 @@ func surveyDevice(m *checkSession) (*survey, error) {
 	s := &survey{values: pointmap.Values{}}
 	for !s.hasReadEvents {
 		if m.IsIdle() && len(s.roundTrips) == checkPollCount { // An event that cannot be parsed would block every poll.
-			m.SendRequest(posix.ReadClock(), application.Read, application.EncodeClasses(1, 2, 3))
+			m.SendRequest(posix.ReadClock(), application.Read, m.points.EncodeEventRead())
 		} else if m.IsIdle() {
 			m.SendRequest(posix.ReadClock(), application.Read, application.EncodeClasses(0))
 		}
@@ -205,6 +211,7 @@ func (s *survey) addResponses(responses []master.Response) error {
 		}
 		if len(s.roundTrips) == checkPollCount && response.Request == application.Read {
 			s.hasReadEvents, s.events = true, response.Values
+			s.isEventReadRefused = response.Indications&application.RequestErrors != 0
 			return nil
 		}
 		s.indications |= response.Indications

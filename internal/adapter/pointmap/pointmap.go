@@ -91,6 +91,7 @@ type mapRecord struct {
 	SelectTimeoutMS   float64                  `json:"select_timeout_ms" input:"positive"`
 	TravelMS          float64                  `json:"travel_ms" input:"positive"`
 	Unsolicited       bool                     `json:"unsolicited"`
+	RequestTimes      bool                     `json:"request_times"`
 	Inputs            map[string]signalRecord  `json:"inputs" input:"required"`
 	Controls          map[string]controlRecord `json:"controls"`
 }
@@ -124,6 +125,19 @@ type Map struct {
 	IsUnsolicited             bool
 	Signals                   map[SignalName]Signal
 	Controls                  map[ControlName]application.Control
+	// RequestsTimes means that the device sends the time of an event only on request.
+	RequestsTimes bool
+}
+
+// EncodeEventRead returns the headers of a read of all events.
+func (m *Map) EncodeEventRead() []byte {
+	var kinds []application.Kind
+	for _, name := range EventSignals {
+		if points := m.Signals[name].Points; m.RequestsTimes && len(points) > 0 && !slices.Contains(kinds, points[0].Kind) {
+			kinds = append(kinds, points[0].Kind)
+		}
+	}
+	return append(application.EncodeTimedEvents(kinds...), application.EncodeClasses(1, 2, 3)...)
 }
 
 // Load reads a point map. Its error is an *input.Error with every problem of the file.
@@ -149,6 +163,9 @@ func Parse(path string, data []byte) (*Map, error) {
 		problems.Addf("master_address is %d and outstation_address is %d, expected at most %d",
 			master, outstation, link.MaxAddress)
 	}
+	if record.RequestTimes && record.Unsolicited {
+		problems.Addf("request_times and unsolicited are both true, but only a poll can request times")
+	}
 	convertTime := func(field string, milliseconds, limit float64) time.Duration {
 		if milliseconds > limit {
 			problems.Addf("%s is %g, expected at most %g", field, milliseconds, limit)
@@ -156,7 +173,7 @@ func Parse(path string, data []byte) (*Map, error) {
 		return time.Duration(math.Ceil(milliseconds * float64(time.Millisecond)))
 	}
 	m := &Map{
-		Path: path, Switch: record.Switch, IsUnsolicited: record.Unsolicited,
+		Path: path, Switch: record.Switch, IsUnsolicited: record.Unsolicited, RequestsTimes: record.RequestTimes,
 		MasterAddress: record.MasterAddress, OutstationAddress: record.OutstationAddress,
 		ReportTime:    convertTime("report_ms", record.ReportMS, maxReportMS),
 		ClearingTime:  convertTime("clearing_ms", cmp.Or(record.ClearingMS, defaultClearingMS), maxClearingMS),

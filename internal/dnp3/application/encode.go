@@ -22,6 +22,18 @@ func EncodeClasses(classes ...uint8) (objects []byte) {
 	return objects
 }
 
+// timedEventTypes has the event of each kind with an absolute time, and a number that keeps its fraction.
+var timedEventTypes = map[Kind]ObjectType{Binary: {2, 2}, DoubleBit: {4, 2}, BinaryOutput: {11, 2}, Analog: {32, 7}}
+
+// EncodeTimedEvents returns the headers that request all events of kinds with their times, whatever variation the
+// device would send for a class.
+func EncodeTimedEvents(kinds ...Kind) (objects []byte) {
+	for _, kind := range kinds {
+		objects = append(objects, timedEventTypes[kind].Group, timedEventTypes[kind].Variation, rangeAll)
+	}
+	return objects
+}
+
 // EncodeRestartReset returns the object that clears DeviceRestart.
 func EncodeRestartReset() []byte {
 	return []byte{groupIndications, 1, rangeBounds8, byte(RestartPoint.Index), byte(RestartPoint.Index), 0}
