@@ -47,9 +47,8 @@ func (r *replay) sumConnectedKW(sources []grid.SourceIndex, c *loadCase) (kw flo
 	for _, source := range sources {
 		add(r.model.Sources[source].Segment)
 		for _, index := range r.model.Sources[source].Feeders {
-			feeder := &r.model.Feeders[index]
-			first := feeder.Segments[0]
-			if c.IsClosed(feeder.Breaker) && r.segments[first].componentMark <= earlierMark {
+			first := r.getFirstSegment(index)
+			if c.IsClosed(r.model.Feeders[index].Breaker) && r.segments[first].componentMark <= earlierMark {
 				add(r.collectSegments(first, isClosed)...)
 			}
 		}

@@ -219,15 +219,16 @@ func (t *timeline) addMode(d *runData, event *scenario.Event, period interval) {
 		if event.Mode != modeSupplyOnly {
 			o.notSupplying[index] = unite(o.notSupplying[index], []interval{period})
 		}
+		boundaries := []grid.SwitchIndex{d.model.Feeders[index].Breaker} // If it is normally open, no segment has it.
 		for _, segment := range d.model.Feeders[index].Segments {
-			for _, boundary := range d.model.Segments[segment].Switches {
-				other := d.model.Segments[d.model.Switches[boundary].Across(segment)].Feeder
-				isTieToOtherFeeder := other != grid.None && other != index
-				if event.Mode != modeSupplyOnly || !isTieToOtherFeeder {
-					t.editSwitch(boundary).addRestriction(period)
-				} else { // A supply-only feeder's tie may be closed, but not opened.
-					t.editSwitch(boundary).addRestriction(d.history.findClosedWithin(boundary, period)...)
-				}
+			boundaries = append(boundaries, d.model.Segments[segment].Switches...)
+		}
+		for _, boundary := range boundaries {
+			feeders := d.model.ListSwitchFeeders(boundary)
+			if event.Mode != modeSupplyOnly || feeders[grid.From] == feeders[grid.To] {
+				t.editSwitch(boundary).addRestriction(period)
+			} else { // A supply-only feeder's tie may be closed, but not opened.
+				t.editSwitch(boundary).addRestriction(d.history.findClosedWithin(boundary, period)...)
 			}
 		}
 	}

@@ -35,7 +35,7 @@ func (r *replay) listRecloses(source grid.SourceIndex, c *loadCase) (recloses []
 			continue
 		}
 		entries := append(make([]grid.SwitchIndex, 0, 2*len(feeder.Segments)), feeder.Breaker)
-		supplied := r.collectSegments(feeder.Segments[0], func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
+		supplied := r.collectSegments(r.getFirstSegment(index), func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
 			isClosed := c.IsClosed(index)
 			if isClosed {
 				entries = append(entries, index)

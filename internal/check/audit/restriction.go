@@ -85,8 +85,9 @@ func (r *replay) isForbiddenByMode(event *scenario.Event, move automaticMove) bo
 	hasMode := func(segment grid.SegmentIndex) bool {
 		return coversFeeder(r.model, event, r.model.Segments[segment].Feeder)
 	}
-	s := &r.model.Switches[move.index]
-	isOnFeeder, affectsFeeder := slices.ContainsFunc(s.Segments[:], hasMode), slices.ContainsFunc(move.affected, hasMode)
+	s, feeders := &r.model.Switches[move.index], r.model.ListSwitchFeeders(move.index)
+	isOnFeeder := coversFeeder(r.model, event, feeders[grid.From]) || coversFeeder(r.model, event, feeders[grid.To])
+	affectsFeeder := slices.ContainsFunc(move.affected, hasMode)
 	isReturnToNormal := r.isCoveredByReturn(move.index, move.Record)
 	switch {
 	case !isOnFeeder && !affectsFeeder && !coversFeeder(r.model, event, move.supplier):

@@ -52,7 +52,7 @@ func (r *replay) handleSource(record *trace.Record) {
 	// Each feeder's episode has its breaker as the root, as if that had moved.
 	var episodes []*episode
 	for _, feeder := range source.Feeders {
-		breaker, first := r.model.Feeders[feeder].Breaker, r.model.Feeders[feeder].Segments[0]
+		breaker, first := r.model.Feeders[feeder].Breaker, r.getFirstSegment(feeder)
 		if r.switches[breaker].closed && len(r.updateSupply(first)) > 0 {
 			change := *record
 			change.Switch, change.CommandT = r.model.Switches[breaker].ID, r.now

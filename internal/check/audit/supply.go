@@ -83,7 +83,13 @@ func (r *replay) listSuppliedSegments(feeder grid.FeederIndex) []grid.SegmentInd
 	if !r.switches[r.model.Feeders[feeder].Breaker].closed {
 		return nil
 	}
-	return r.collectComponent(r.model.Feeders[feeder].Segments[0], &variant{})
+	return r.collectComponent(r.getFirstSegment(feeder), &variant{})
+}
+
+// getFirstSegment returns the segment across the breaker of feeder. If that is normally open, it is another feeder's.
+func (d *runData) getFirstSegment(index grid.FeederIndex) grid.SegmentIndex {
+	feeder := &d.model.Feeders[index]
+	return d.model.Switches[feeder.Breaker].Across(d.model.Sources[feeder.Source].Segment)
 }
 
 func (r *replay) countLiveSides(index grid.SwitchIndex) (count int) {
