@@ -43,14 +43,13 @@ func (e Evidence) isUnderUnmarkedStep(index grid.SwitchIndex, now time.Duration)
 // on the feeder of either side, or the end of its order. A fuse may be a candidate after any fault.
 func (e Evidence) mayBeAttested(index grid.SwitchIndex, markedAt, now time.Duration) bool {
 	o, device := &e.timeline.operations, &e.model.Switches[index]
-	isNearby := func(bus string) bool {
+	isNearby := func(segment grid.SegmentIndex) bool {
 		return slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
-			return e.model.Segments[side].Feeder == e.model.Segments[e.model.GetSegmentOfBus(bus)].Feeder
+			return e.model.Segments[side].Feeder == e.model.Segments[segment].Feeder
 		})
 	}
-	return slices.ContainsFunc(o.eventsByAction[scenario.ActionReleaseHold], func(event int) bool {
-		w := &o.writes[event]
-		return w.mayPrecede(now) && w.answeredAt >= markedAt && isNearby(e.scenario.Events[event].Bus)
+	return slices.ContainsFunc(o.releases, func(w release) bool {
+		return w.mayPrecede(now) && w.answeredAt >= markedAt && isNearby(w.segment)
 	}) || slices.ContainsFunc(o.marks, func(mark positionMark) bool {
 		return mark.index == index && mark.isCompletion && mark.mayPrecede(now) && mark.answeredAt >= markedAt
 	}) || device.IsProtective() && slices.ContainsFunc(e.records, func(record trace.Record) bool {

@@ -65,7 +65,9 @@ func (e Evidence) MayBeReleased(segment grid.SegmentIndex, now time.Duration) bo
 			}
 		}
 	}
-	return e.hasRecentWrite(scenario.ActionReleaseHold, now, func(event *scenario.Event) bool { return slices.Contains(joined, e.model.GetSegmentOfBus(event.Bus)) })
+	return slices.ContainsFunc(e.timeline.operations.releases, func(w release) bool {
+		return !w.hasNoEffect && e.isRecent(interval{w.sentAt, w.answeredAt}, now) && slices.Contains(joined, w.segment)
+	})
 }
 
 // MayBeMarkedSupplied reports a closed mark of a switch on the feeder of segment that is recent at time now. Such a mark may precede the close.

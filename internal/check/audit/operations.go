@@ -58,7 +58,7 @@ type operations struct {
 	// restoring its segments, and backing up other feeders.
 	notRestored, notSupplying []intervalSet
 
-	// releases holds those of release_hold events, and the attestations of follow_advice.
+	// releases holds those of release_hold events, and those of follow_advice.
 	releases []release
 	marks    []positionMark
 	steps    []*orderStep

@@ -16,7 +16,7 @@ const causeFaulted, causeOpenMark = "faulted", "open_mark"
 func (d *Driver) followAdvice() {
 	d.repeatRequest(&fenmarkv1.ListOutagesRequest{}, func(answer result) {
 		listed, _ := answer.message.(*fenmarkv1.ListOutagesResponse)
-		var patrolled, released, attested, inspected []string
+		var patrolled, released, inspected []string
 		for _, incident := range listed.GetLateralIncidents() {
 			for _, candidate := range incident.Candidates {
 				inspected = append(inspected, candidate.Switch)
@@ -27,12 +27,11 @@ func (d *Driver) followAdvice() {
 			case fenmarkv1.NextAction_KIND_PLACE_TAG, fenmarkv1.NextAction_KIND_REPORT_REPAIR:
 				patrolled = append(append(patrolled, next.Bus), next.MoreBuses...)
 			case fenmarkv1.NextAction_KIND_RELEASE_HOLD:
-				if index, isNamed := d.Model.SwitchByID[next.Switch]; segment.Cause != causeOpenMark || !isNamed {
-					released = append(released, next.Bus)
-				} else if d.isClosed(index) { // The release would attest a false mark.
+				index, isNamed := d.Model.SwitchByID[next.Switch]
+				if segment.Cause == causeOpenMark && isNamed && d.isClosed(index) { // A release would attest a false mark.
 					inspected = append(inspected, next.Switch)
 				} else {
-					attested = append(attested, next.Bus)
+					released = append(released, next.Bus)
 				}
 			case fenmarkv1.NextAction_KIND_MARK_OPEN:
 				if next.NeedsInspection {
@@ -50,16 +49,13 @@ func (d *Driver) followAdvice() {
 			d.reportPatrol(d.Model.GetSegmentOfBus(bus))
 		}
 		for _, bus := range sortDistinct(released) {
-			d.repeatRequest(&fenmarkv1.ReleaseHoldRequest{Options: d.makeOptions("release"), Bus: bus}, func(result) {})
-		}
-		for _, bus := range sortDistinct(attested) {
-			d.attestOpenMarks(bus)
+			d.releaseHold(bus)
 		}
 	})
 }
 
-// attestOpenMarks releases the segment of bus, and records the answer if that is accepted.
-func (d *Driver) attestOpenMarks(bus string) {
+// releaseHold releases the segment of bus, and records the answer if that is accepted.
+func (d *Driver) releaseHold(bus string) {
 	record := trace.Record{Type: trace.TypeAttested, Bus: bus, SentT: d.now}
 	d.repeatRequest(&fenmarkv1.ReleaseHoldRequest{Options: d.makeOptions("release"), Bus: bus}, func(answer result) {
 		if answer.message != nil {
