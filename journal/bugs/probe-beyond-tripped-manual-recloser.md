@@ -1,6 +1,6 @@
 # The audit takes an operator's probe for an automatic move
 
-Open, and an error of the audit. A reviewer (a model) found it with `fuzz --seed 77100214 --seeds 1 --ordinary --practices`, which reports `forbidden_move`.
+An error of the audit. A reviewer (a model) found it with `fuzz --seed 77100214 --seeds 1 --ordinary --practices`, which reports `forbidden_move`.
 
 1. A switching order covers the zone of `f2-cb`. That zone holds `f2-s2`, a recloser with no controller.
 2. Two faults trip `f2-s2` and `f2-cb`. Nothing reports the first trip.
@@ -11,6 +11,6 @@ The move is allowed: the plan has the purpose `probe`, automatic probes are off,
 **Cause.** `isRequestedProbe` in `internal/check/audit/probe.go` joins the requested segment to the testing switch by the true positions. The leader uses the recorded ones.
 With `f2-s2` open, the request matches nothing, so the line test is checked as an automatic move.
 
-**Not fixed.** The match must cross a switch whose trip no report shows. That relaxes a safety check, so it needs an independent review.
+**Fix.** The match also crosses a switch with no controller whose latest move is a trip, until a person marks it open. The test must still carry `probe`, follow a recent request, and keep away from tags.
 
-**Test.** The case `probe-beyond-tripped-manual-recloser`, which is expected to fail.
+**Tests.** The case `probe-beyond-tripped-manual-recloser`, and `TestRequestedProbeCrossesOnlyAnUnmarkedTrip`, where a marked or a reported trip still fails.

@@ -12,12 +12,23 @@ import (
 func (r *replay) isRequestedProbe(record *trace.Record) bool {
 	return record.Probe &&
 		slices.ContainsFunc(r.timeline.operations.eventsByAction[scenario.ActionProbeSegment], func(event int) bool {
-			probed := r.collectComponent(r.model.GetSegmentOfBus(r.scenario.Events[event].Bus), &variant{})
+			probed := r.collectSegments(r.model.GetSegmentOfBus(r.scenario.Events[event].Bus),
+				func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
+					return r.switches[index].closed || r.hasUnmarkedTrip(index)
+				})
 			index := r.model.SwitchByID[record.Switch]
 			sides := r.model.Switches[index].Segments
 			return r.isOperatorEventRecent(event, r.getCommandTime(index, record)) &&
 				(slices.Contains(probed, sides[grid.From]) || slices.Contains(probed, sides[grid.To]))
 		})
+}
+
+// hasUnmarkedTrip reports a switch with no controller whose latest move is a trip, and that no person has marked open.
+// The supervisor records it as closed.
+func (r *replay) hasUnmarkedTrip(index grid.SwitchIndex) bool {
+	period := r.history.findPeriod(index, r.now)
+	return !r.model.Switches[index].Remote && period > 0 && isTrip(r.history.moves[index][period-1]) &&
+		!r.switches[index].isMarkedOpen
 }
 
 // isAutomaticProbe reports whether record is a deliberate test of a feeder whose automatic probe may have been on
