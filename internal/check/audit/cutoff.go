@@ -75,15 +75,21 @@ func (r *replay) holdLockoutByHand(index grid.SwitchIndex, record *trace.Record)
 }
 
 // mayExplainLockout reports what could have ended the sequence of a switch that began at start, or have hidden its dead
-// time: a block, a change of voltage on its supply side, an operator's write, a failure, or an adapter.
+// time: its block, a change of voltage on its supply side, a request to operate it, a failure of it or of no switch,
+// or an adapter. A block or a failure that ended over contactTime before start explains nothing.
 func (r *replay) mayExplainLockout(index grid.SwitchIndex, start time.Duration) bool {
-	device := &r.model.Switches[index]
+	device, since := &r.model.Switches[index], start-contactTime
 	hasKeptSupply := func(side grid.SegmentIndex) bool {
 		return r.segments[side].outage == nil && r.segments[side].energizedAt < start
 	}
+	isRequested := func(event int) bool { return r.timeline.operations.writes[event].mayPrecede(r.now) }
+	mayHideDeadTime := func(f failure) bool {
+		switches := f.event.ResolveSwitches(r.model)
+		return f.start <= r.now && f.end >= since && (len(switches) == 0 || slices.Contains(switches, index))
+	}
+	blocks := r.collectPeriods(trace.TypeRecloseBlock, func(record *trace.Record) bool { return record.Blocked })
 	return device.LatchedFlags || !slices.ContainsFunc(device.Segments[:], hasKeptSupply) ||
-		slices.ContainsFunc(r.records, func(record trace.Record) bool {
-			return record.T <= r.now && (record.Type == trace.TypeFailureStart || record.Type == trace.TypeOperator ||
-				record.Type == trace.TypeBattery || record.Type == trace.TypeRecloseBlock && record.Switch == device.ID)
-		})
+		blocks[index].overlaps(since, r.now) || r.timeline.switches[index].batteryEmpty.overlaps(since, r.now) ||
+		slices.ContainsFunc(r.operatorRequests[index], isRequested) ||
+		slices.ContainsFunc(r.timeline.failures, mayHideDeadTime)
 }

@@ -21,10 +21,21 @@ func TestOpenInDeadTimeHoldsWhatItCutsOff(t *testing.T) {
 func TestLockoutByHandHoldsTheSwitch(t *testing.T) {
 	const deadTime, closed = "10 fault a2\n10.1 trip cbA\n", "10.6 grant sA1\n10.7 grant sA2\n20 close cbA"
 	run := func(script string) story { return story{network: reclosingA, script: deadTime + script} }
+	const lockout, outage = "10.5 lockout cbA manual\n" + closed, "9 failure_start 0\n11 failure_end 0\n"
+	runAfter := func(event, script string) story {
+		return story{network: reclosingA, events: event, script: deadTime + script + lockout}
+	}
 	runPromiseCases(t, ForbiddenMove, []promiseCase{
 		{"closed again", "opened by hand", run("10.5 lockout cbA manual\n" + closed)},
 		{"no cause", "", run("10.5 lockout cbA\n" + closed)},
 		{"blocked", "", run("10.5 lockout cbA manual\n10.5 block cbA\n" + closed)},
+		{"earlier block", "opened by hand", run("1 block cbA\n2 unblock cbA\n" + lockout)},
+		{"another battery", "opened by hand", run("9 battery_empty tieC\n" + lockout)},
+		{"its radio", "", runAfter(makeEvent("radio_down", `"switches": ["cbA"]`), outage)},
+		{"another radio", "opened by hand", runAfter(makeEvent("radio_down", `"switches": ["cbB"]`), outage)},
+		{"replica", "", runAfter(killReplicas("kept"), "9 failure_start 0 1\n11 failure_end 0\n")},
+		{"earlier replica", "opened by hand", runAfter(killReplicas("kept"), "1 failure_start 0 1\n2 failure_end 0\n")},
+		{"unrelated write", "opened by hand", runAfter(makeOperation(9, `"resume_closing"`), "9.1 operator 0\n")},
 	})
 	expectBlocked(t, run("10.5 lockout cbA manual").audit(t), "a1", "held by an operator")
 	expectBlocked(t, run("10.5 lockout cbA").audit(t), "a1", "")
