@@ -40,7 +40,7 @@ func (e Evidence) isUnderUnmarkedStep(index grid.SwitchIndex, now time.Duration)
 }
 
 // mayBeAttested reports a write between markedAt and now that may attest an open mark of the switch: a release
-// on the feeder of either side, or the end of its order. A fuse may be a candidate after any fault.
+// on the feeder of either side, or the end of its order. The mark of a candidate fuse needs none.
 func (e Evidence) mayBeAttested(index grid.SwitchIndex, markedAt, now time.Duration) bool {
 	o, device := &e.timeline.operations, &e.model.Switches[index]
 	isNearby := func(segment grid.SegmentIndex) bool {
@@ -52,7 +52,23 @@ func (e Evidence) mayBeAttested(index grid.SwitchIndex, markedAt, now time.Durat
 		return w.mayPrecede(now) && w.answeredAt >= markedAt && isNearby(w.segment)
 	}) || slices.ContainsFunc(o.marks, func(mark positionMark) bool {
 		return mark.index == index && mark.isCompletion && mark.mayPrecede(now) && mark.answeredAt >= markedAt
-	}) || device.IsProtective() && slices.ContainsFunc(e.records, func(record trace.Record) bool {
-		return record.Type == trace.TypeFault && record.T <= now
+	}) || device.IsProtective() && e.mayBeCandidate(index, now)
+}
+
+// mayBeCandidate reports a trip by time now that may have made a switch with no controller a candidate of a lateral
+// incident: switches that may have been closed joined the two. Only the sag of an unreported trip crosses a source's bus.
+func (e Evidence) mayBeCandidate(index grid.SwitchIndex, now time.Duration) bool {
+	return slices.ContainsFunc(e.records, func(record trace.Record) bool {
+		if record.T > now || !isTrip(&record) {
+			return false
+		}
+		tripped := &e.model.Switches[e.model.SwitchByID[record.Switch]]
+		joined := e.listJoined(e.model.Switches[index].Segments[:], func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+			return e.history.isClosedAt(other, record.T-1) && (!tripped.Remote || e.model.Segments[far].Source == grid.None) ||
+				!e.model.Switches[other].Remote
+		})
+		return slices.ContainsFunc(tripped.Segments[:], func(side grid.SegmentIndex) bool {
+			return slices.Contains(joined, side)
+		})
 	})
 }

@@ -10,6 +10,9 @@ func TestClosedPositionMustBeAllowedUntilAnOpenMarkIsAttested(t *testing.T) {
 	earlyMark := makeOperation(5, `"mark_switch", "switches": ["sA2"], "mode": "open"`)
 	release := earlyMark + "," + makeOperation(20, `"release_hold", "bus": "a2"`)
 	const releaseAnswers = "5.1 operator 0\n20.1 operator 1"
+	afterTrip := func(script string) story {
+		return story{network: equip("sA2", `"kind": "fuse"`), events: earlyMark, script: script + "\n5.1 operator 0"}
+	}
 	for _, c := range []struct {
 		name     string
 		at       time.Duration
@@ -21,6 +24,8 @@ func TestClosedPositionMustBeAllowedUntilAnOpenMarkIsAttested(t *testing.T) {
 		{"after the release", time.Minute, false, story{network: manual, events: release, script: releaseAnswers}},
 		{"refused release", time.Minute, true,
 			story{network: manual, events: release, script: releaseAnswers + " refused"}},
+		{"fuse after a trip above it", time.Minute, false, afterTrip("2 fault a2\n2.1 trip cbA")},
+		{"fuse after a trip of another feeder", time.Minute, true, afterTrip("2 fault c1\n2.1 trip cbC")},
 		{"unannounced close", time.Minute, false,
 			story{network: manual, script: "3 manual sA2 open\n8 manual sA2 closed"}},
 	} {

@@ -57,17 +57,27 @@ func (e Evidence) HasContraryMark(index grid.SwitchIndex, now time.Duration) boo
 
 // MayBeReleased reports whether a release that is recent at time now may cover segment.
 func (e Evidence) MayBeReleased(segment grid.SegmentIndex, now time.Duration) bool {
-	joined := []grid.SegmentIndex{segment}
+	joined := e.listJoined([]grid.SegmentIndex{segment}, func(index grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return e.model.Segments[far].Source == grid.None && e.mayAppearClosed(index, now)
+	})
+	return slices.ContainsFunc(e.timeline.operations.releases, func(w release) bool {
+		return !w.hasNoEffect && e.isRecent(interval{w.sentAt, w.answeredAt}, now) && slices.Contains(joined, w.segment)
+	})
+}
+
+// listJoined returns starts, and the segments that the switches which canCross accepts join to them.
+func (e Evidence) listJoined(
+	starts []grid.SegmentIndex, canCross func(index grid.SwitchIndex, far grid.SegmentIndex) bool,
+) []grid.SegmentIndex {
+	joined := slices.Clone(starts)
 	for next := 0; next < len(joined); next++ {
 		for _, index := range e.model.Segments[joined[next]].Switches {
-			if far := e.model.Switches[index].Across(joined[next]); e.model.Segments[far].Source == grid.None && !slices.Contains(joined, far) && e.mayAppearClosed(index, now) {
+			if far := e.model.Switches[index].Across(joined[next]); !slices.Contains(joined, far) && canCross(index, far) {
 				joined = append(joined, far)
 			}
 		}
 	}
-	return slices.ContainsFunc(e.timeline.operations.releases, func(w release) bool {
-		return !w.hasNoEffect && e.isRecent(interval{w.sentAt, w.answeredAt}, now) && slices.Contains(joined, w.segment)
-	})
+	return joined
 }
 
 // MayBeMarkedSupplied reports a closed mark of a switch on the feeder of segment that is recent at time now. Such a mark may precede the close.
