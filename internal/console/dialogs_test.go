@@ -190,14 +190,19 @@ func TestCompletionDialogKeepsANewerMark(t *testing.T) {
 	b.waitForElement("#confirmation .effect", "switch sa3 is OPEN")
 	for _, position := range []string{"open", "closed"} {
 		u.moveByHand("sa3", position)
-		u.runCommand("switches", "mark", "sa3", position)
+		if u.runCommand("switches", "mark", "sa3", position); position == "open" {
+			b.waitForElement(`[aria-label="Open orders"] td`, "open sa3 (marked)")
+		}
 	}
 	b.clickElement("#confirmation[open] button:enabled", "Confirm")
 	b.waitForElement("#confirmation[open] .verdict.refused", "contradicts its last step in order "+id)
 
 	t.Log("A dialog that opens after the contradicting mark can state the position.")
 	b.clickElement("#confirmation[open] button", "Cancel")
-	b.waitForElement(`[aria-label="Open orders"] td`, "open sa3")
+	const step = `[aria-label="Open orders"] td .text`
+	clustertest.WaitUntil(t, "the step is listed as unmarked", func() bool {
+		return evaluateScript[string](b, "%s?.textContent ?? ''", buildFinder(step, "open sa3")) == "open sa3"
+	})
 	b.clickElement("button.control:enabled", "Complete")
 	b.selectOption(0, "closed")
 	b.waitForElement("#confirmation .effect", "switch sa3 is CLOSED")
