@@ -3,10 +3,13 @@ package console_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/sim/generate"
 )
 
@@ -23,6 +26,25 @@ func (b *browser) repairFault(segment string) {
 	b.clickElement(row, "Release tag")
 	b.waitForElement("#confirmation[open]", "LAST tag")
 	b.confirmDialog("crew 1 is clear")
+}
+
+func (u *utility) listPlans(afterVersion uint64) *fenmarkv1.ListPlansResponse {
+	u.Helper()
+	response, err := u.client.ListPlans(u.Context(), &fenmarkv1.ListPlansRequest{AfterVersion: afterVersion})
+	check(u, err)
+	return response
+}
+
+// explainsSecondReturn reports a plan after which feeder may need another request for its return to normal: it has a
+// step there, and has another purpose or was not completed.
+func explainsSecondReturn(model *grid.Model, feeder grid.FeederIndex, plan *fenmarkv1.Plan) bool {
+	isOnFeeder := false
+	for _, step := range plan.Steps {
+		feeders := model.ListSwitchFeeders(model.SwitchByID[step.Switch])
+		isOnFeeder = isOnFeeder || slices.Contains(feeders[:], feeder)
+	}
+	return isOnFeeder && (plan.Purpose != fenmarkv1.Plan_PURPOSE_RETURN_TO_NORMAL ||
+		plan.State == fenmarkv1.Plan_STATE_FAILED || plan.State == fenmarkv1.Plan_STATE_CANCELLED)
 }
 
 func TestStormOfTwentyFaultsIsWorkedFromTheQueue(t *testing.T) {
@@ -56,6 +78,8 @@ func TestStormOfTwentyFaultsIsWorkedFromTheQueue(t *testing.T) {
 
 	// A tie can supply a repaired segment, as while its own switch is silent. No earlier request may undo that.
 	const nextFault, nextReturn = `.queue [data-key^="fault/"]`, `.queue [data-key^="off-normal/"]`
+	// By feeder, a version from before its latest request. A feeder with none has that of the first.
+	requestVersions := slices.Repeat([]uint64{u.listPlans(0).Version}, len(model.Feeders))
 	for taskCount := 0; ; taskCount++ {
 		b.waitForElement(nextFault+", "+nextReturn+", #alarms > .empty", "")
 		key := evaluateScript[string](b,
@@ -69,8 +93,17 @@ func TestStormOfTwentyFaultsIsWorkedFromTheQueue(t *testing.T) {
 		}
 		b.clickElement(fmt.Sprintf(".queue [data-key=%q] a", key), "")
 		if kind, id, _ := strings.Cut(key, "/"); kind == "fault" {
+			requestVersions[model.Segments[model.GetSegmentOfBus(id)].Feeder] = u.listPlans(0).Version
 			b.repairFault(id)
 		} else {
+			feeder := model.FeederByID[id]
+			later := u.listPlans(requestVersions[feeder])
+			isExplanation := func(plan *fenmarkv1.Plan) bool { return explainsSecondReturn(model, feeder, plan) }
+			if later.PrunedVersion <= requestVersions[feeder] && !slices.ContainsFunc(later.Plans, isExplanation) {
+				t.Errorf("feeder %s needs a second request, and no plan since the first explains that: %v", id, later.Plans)
+			}
+			t.Logf("feeder %s needs a second request", id)
+			requestVersions[feeder] = later.Version
 			b.waitForElement("h1", "Feeder "+id)
 			b.confirmControl("Return to normal", "the repair is complete")
 		}
