@@ -16,13 +16,12 @@ type blownFuse struct {
 	// entry is the nearest controller that its current passed. boundary holds all those around the zone between the two.
 	entry    grid.SwitchIndex
 	boundary []grid.SwitchIndex
-	// handMoves holds the exemptions of the moves and marks around that zone, which apply at the time of the trip.
-	handMoves []exemption
 }
 
 // recordBlownFuse follows the trip of sw, which has no controller, once the plant's supply is up to date.
 func (m *Monitor) recordBlownFuse(sw grid.SwitchIndex, at time.Duration) {
 	blown := blownFuse{sw: sw, at: at, entry: grid.None}
+	m.switches[sw].isPassageUnsensed = func(audit.Evidence, time.Duration) bool { return true } // It may have no entry.
 	zone := slices.DeleteFunc(slices.Clone(m.model.Switches[sw].Segments[:]),
 		func(side grid.SegmentIndex) bool { return m.segments[side].isDead })
 	if len(zone) != 1 { // It has opened a loop.
@@ -41,7 +40,10 @@ func (m *Monitor) recordBlownFuse(sw grid.SwitchIndex, at time.Duration) {
 		}
 	}
 	if blown.entry != grid.None {
-		blown.handMoves = m.exemptBorderingMoves(zone, at)
+		handMoves := difference{at: at, exemptions: m.exemptBorderingMoves(zone, at)}
+		m.switches[sw].isPassageUnsensed = func(evidence audit.Evidence, now time.Duration) bool {
+			return !evidence.IsPassageDue(blown.entry, blown.boundary, at, now) || handMoves.isExempt(evidence)
+		}
 		m.blownFuses = append(m.blownFuses, blown)
 	}
 }
@@ -69,15 +71,11 @@ func (c comparison) checkBlownFuses() {
 	}
 	possiblyDead := c.listPossiblyDead()
 	for _, f := range c.blownFuses {
-		isUnsensed := func(evidence audit.Evidence, at time.Duration) bool {
-			return !evidence.IsPassageDue(f.entry, f.boundary, f.at, at) ||
-				difference{at: f.at, exemptions: f.handMoves}.isExempt(evidence)
-		}
 		for segment := range grid.SegmentIndex(len(c.segments)) {
 			actual, index := &c.segments[segment], c.convertSegment(segment)
 			if actual.isDead && actual.lostAt == f.at &&
 				!c.leader.Draft.IsDead(index) && !slices.Contains(possiblyDead, index) {
-				c.failUnlessExempt([]exemption{isUnsensed, exemptContraryMark(f.sw, c.now)},
+				c.failUnlessExempt([]exemption{c.switches[f.sw].isPassageUnsensed, exemptContraryMark(f.sw, c.now)},
 					"segment %q is dead behind the blown fuse %q, and is not among the outages",
 					c.model.SegmentID(segment), c.model.Switches[f.sw].ID)
 			}

@@ -10,6 +10,8 @@ import (
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/virtual"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 func TestLateralOfABlownFuseMustBeListedOnceItsPassageIsDue(t *testing.T) {
@@ -79,6 +81,26 @@ func TestEarlyOpenMarkExemptsItsLateralOnlyUntilThePassageIsDue(t *testing.T) {
 		clearing := difference{at: test.at, exemptions: monitor.exemptEarlyMarks(&monitor.faults[0])}
 		if isExempt := clearing.isExempt(audit.NewEvidence(model, played, result.Records)); isExempt != test.expected {
 			t.Errorf("events %s: exempt at %v: %t, expected %t", test.events, test.at, isExempt, test.expected)
+		}
+	}
+}
+
+func TestBlownFuseExemptsAClearVerdictOnlyUntilItsPassageIsDue(t *testing.T) {
+	model := buildLateralModel(t)
+	played, err := scenario.Parse("scenario", []byte(`{"format": "fenmark-scenario/1", "duration_s": 30}`), model)
+	if err != nil {
+		t.Fatal(err)
+	}
+	records := []trace.Record{
+		{T: 5 * time.Second, Type: trace.TypeSwitch, Switch: "fuse", Position: trace.Open, Cause: trace.CauseProtection},
+		{T: 30 * time.Second, Type: trace.TypeEnd},
+	}
+	c := comparison{NewMonitor(model), &term.Term{Model: model, Draft: state.NewDraft(state.New(model, 0), nil)}}
+	c.ObserveRecord(records[0])
+	for at, expected := range map[time.Duration]bool{8 * time.Second: true, 25 * time.Second: false} {
+		clearing := difference{at: at, exemptions: c.exemptUnsensedFuses("x")}
+		if isExempt := clearing.isExempt(audit.NewEvidence(model, played, records)); isExempt != expected {
+			t.Errorf("at %v, the lateral is exempt: %t, expected %t", at, isExempt, expected)
 		}
 	}
 }

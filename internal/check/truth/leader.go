@@ -42,9 +42,9 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 		f := &m.faults[i]
 		// The estimate assumes no unreported close by hand, and promise 1 exempts what only such a close made unsafe.
 		f.handCloses = slices.DeleteFunc(f.handCloses, func(h handClose) bool { return !m.switches[h.sw].isCloseUnlogged })
-		if !f.isGone && !c.isBehindUnrecordedOpenFuse(f.bus) &&
-			c.allowsAnyClose(leader.Model.GetSegmentOfBus(f.bus), hasLogged) {
-			clearing := difference{at: now, exemptions: append(c.exemptReplacedFuses(f), c.exemptEarlyMarks(f)...)}
+		if !f.isGone && c.allowsAnyClose(leader.Model.GetSegmentOfBus(f.bus), hasLogged) {
+			clearing := difference{at: now,
+				exemptions: slices.Concat(c.exemptUnsensedFuses(f.bus), c.exemptReplacedFuses(f), c.exemptEarlyMarks(f))}
 			for _, h := range f.handCloses {
 				clearing.exemptions = append(clearing.exemptions, h.exemption)
 			}
@@ -185,12 +185,16 @@ func (c comparison) exemptReplacedFuses(f *fault) (exemptions []exemption) {
 	return exemptions
 }
 
-// isBehindUnrecordedOpenFuse reports a bus on an ordinary lateral whose fuse has blown, and is recorded closed.
-// No command can energize it, and no close by hand is advised, until a person closes or marks that fuse.
-func (c comparison) isBehindUnrecordedOpenFuse(bus string) bool {
-	return c.hasFuseAbove(bus, func(sw grid.SwitchIndex) bool {
-		return !c.switches[sw].isClosed && c.switches[sw].cause == trace.CauseProtection
+// exemptUnsensedFuses returns an exemption for each fuse above bus, on an ordinary lateral, that has blown and is
+// recorded closed. It applies until the leader must know of that current. No command can energize bus meanwhile.
+func (c comparison) exemptUnsensedFuses(bus string) (exemptions []exemption) {
+	c.hasFuseAbove(bus, func(sw grid.SwitchIndex) bool {
+		if s := &c.switches[sw]; !s.isClosed && s.cause == trace.CauseProtection {
+			exemptions = append(exemptions, s.isPassageUnsensed)
+		}
+		return false
 	})
+	return exemptions
 }
 
 // hasFuseAbove reports a bus on an ordinary lateral, with a switch above it that is recorded closed and matches.

@@ -51,7 +51,7 @@ func TestOnlyABlownUnmarkedFuseWithNoOtherSupplyExemptsItsLateral(t *testing.T) 
 		draft.UpdateSwitch(model.SwitchByID["fuse"], func(record *statepb.Switch) { record.Closed = !test.isMarked })
 		c := comparison{NewMonitor(model), &term.Term{Model: model, Draft: draft}}
 		c.ObserveRecord(trace.Record{Type: trace.TypeSwitch, Switch: "fuse", Position: trace.Open, Cause: test.cause})
-		if isExempt := c.isBehindUnrecordedOpenFuse("x"); isExempt != test.expected {
+		if isExempt := len(c.exemptUnsensedFuses("x")) > 0; isExempt != test.expected {
 			t.Errorf("%s: the lateral is exempt: %t, expected %t", name, isExempt, test.expected)
 		}
 	}
