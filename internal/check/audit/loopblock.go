@@ -29,8 +29,7 @@ func (r *replay) findLoopFreeEnd(index grid.SwitchIndex, unavailable intervalSet
 // mayLieOnLoop reports a device that is closed or in a sequence at time t, and whose two sides other switches
 // may then join, to each other or to sources.
 func (r *replay) mayLieOnLoop(index grid.SwitchIndex, t time.Duration) bool {
-	isInSequence := slices.ContainsFunc(r.sequences[index], func(s sequence) bool { return s.start <= t && t < s.end })
-	if !isInSequence && !r.history.isClosedAt(index, t) {
+	if !r.isInSequenceAt(index, t) && !r.history.isClosedAt(index, t) {
 		return false
 	}
 	conducts := func(other grid.SwitchIndex, _ grid.SegmentIndex) bool {
@@ -52,6 +51,10 @@ func (r *replay) mayLieOnLoop(index grid.SwitchIndex, t time.Duration) bool {
 		}
 	}
 	return suppliedCount == len(sides)
+}
+
+func (d *runData) isInSequenceAt(index grid.SwitchIndex, t time.Duration) bool {
+	return slices.ContainsFunc(d.sequences[index], func(s sequence) bool { return s.start <= t && t < s.end })
 }
 
 // isAnnouncedClosedAt reports a switch under an open order at time t, or with a closed mark that no open one

@@ -141,6 +141,8 @@ func TestPlanMayTakeOverTheBlockOfATag(t *testing.T) {
 		{"close with no line test", "", run(untested, "12 close sA3\n21 unblock cbA")},
 		{"block outlasts that close", late, run(untested, "12 close sA3\n23 unblock cbA")},
 		{"close after the limit", late, run(untested, "16 close sA3\n21 unblock cbA")},
+		{"close beyond an open switch", late,
+			run(untested, "5 open sA1\n5 open sA2\n11 close tieB\n12 close sA3\n21 unblock cbA")},
 		{"close with a line test", late, run(`"line_test": true`, "12 close sA3\n21 unblock cbA")},
 	})
 }

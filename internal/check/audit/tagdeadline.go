@@ -97,7 +97,7 @@ func (d *runData) measureRestOfSequence(g *tag, deadline time.Duration) (longest
 
 // checkBlocksEnd checks that each reclose block ends within tagLimit of the release of the last tag near its device.
 // The limit runs while the device is operable, with a majority, and neither on its battery nor on a loop. A move
-// that needs the block restarts it.
+// that its reclose could reach, and that needs a block, restarts it.
 func (r *replay) checkBlocksEnd() {
 	d := r.runData
 	deadPeriods := map[grid.SegmentIndex][]interval{}
@@ -142,7 +142,7 @@ func (r *replay) checkBlocksEnd() {
 				deadline = r.findLoopFreeEnd(index, unavailable, period.end)
 			}
 			for _, move := range d.listMovesNeedingBlocks(nearby[index]) {
-				if move.T > period.end && move.CommandT <= deadline {
+				if move.T > period.end && move.CommandT <= deadline && r.mayJoinDevice(move, index) {
 					deadline = max(deadline, unavailable.findGapEnd(move.T, tagLimit))
 				}
 			}
@@ -175,6 +175,23 @@ func (d *runData) listMovesNeedingBlocks(switches []grid.SwitchIndex) (moves []*
 	return moves
 }
 
+// mayJoinDevice reports that the device borders a segment which may be joined to either side of move, when it starts
+// or ends. Only then can a reclose of that device reach it.
+func (r *replay) mayJoinDevice(move *trace.Record, device grid.SwitchIndex) bool {
+	mayConduct := func(other grid.SwitchIndex, _ grid.SegmentIndex) bool {
+		return !r.model.Switches[other].Remote || r.isAnnouncedClosedAt(other, move.CommandT) ||
+			r.history.isClosedAt(other, move.CommandT) || r.history.isClosedAt(other, move.T) ||
+			r.isInSequenceAt(other, move.CommandT)
+	}
+	isAtDevice := func(segment grid.SegmentIndex) bool {
+		return slices.Contains(r.model.Switches[device].Segments[:], segment)
+	}
+	return slices.ContainsFunc(r.model.Switches[r.model.SwitchByID[move.Switch]].Segments[:],
+		func(side grid.SegmentIndex) bool {
+			return slices.ContainsFunc(r.collectSegments(side, mayConduct), isAtDevice)
+		})
+}
+
 // listIgnoredMoves returns a record for each step of a running plan that was first seen while its switch was stuck in
 // the other position. The plant has none. It ends with the plan, or when a command sent at that sighting would have.
 func (d *runData) listIgnoredMoves(index grid.SwitchIndex) (moves []*trace.Record) {
@@ -191,7 +208,7 @@ func (d *runData) listIgnoredMoves(index grid.SwitchIndex) (moves []*trace.Recor
 		if first < 0 || !stuck.contains(sightings[first].T) {
 			continue
 		}
-		move := &trace.Record{Position: position, Cause: trace.CauseCommand, CommandT: sightings[first].T}
+		move := &trace.Record{Switch: id, Position: position, Cause: trace.CauseCommand, CommandT: sightings[first].T}
 		move.T = move.CommandT + d.getCommandLifetime(index) + d.getCloseTime(index)
 		if last := sightings[len(sightings)-1]; last.State != trace.PlanRunning {
 			move.T = min(move.T, last.T)
