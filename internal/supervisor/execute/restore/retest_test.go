@@ -130,6 +130,8 @@ func TestLastInterruptionUsesTheUpstreamTester(t *testing.T) {
 		countInterruptions(f, "c-cb")+countInterruptions(f, "c12"), 1)
 	f.AdvanceTime(time.Minute)
 	f.ExpectDead("a1 a3")
+	leadertest.ExpectEqual(t, "the final number of interruptions of c2",
+		countInterruptions(f, "c-cb")+countInterruptions(f, "c12"), 2)
 }
 
 func countInterruptions(f *leadertest.Fixture, id string) int {
