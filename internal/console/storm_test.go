@@ -100,7 +100,7 @@ func TestStormOfTwentyFaultsIsWorkedFromTheQueue(t *testing.T) {
 			later := u.listPlans(requestVersions[feeder])
 			isExplanation := func(plan *fenmarkv1.Plan) bool { return explainsSecondReturn(model, feeder, plan) }
 			if later.PrunedVersion <= requestVersions[feeder] && !slices.ContainsFunc(later.Plans, isExplanation) {
-				t.Errorf("feeder %s needs a second request, and no plan since the first explains that: %v", id, later.Plans)
+				t.Errorf("feeder %s needs a second request, and no later plan explains that: %v", id, later.Plans)
 			}
 			t.Logf("feeder %s needs a second request", id)
 			requestVersions[feeder] = later.Version

@@ -56,17 +56,18 @@ func (e Evidence) mayBeAttested(index grid.SwitchIndex, markedAt, now time.Durat
 }
 
 // mayBeCandidate reports a trip by time now that may have made a switch with no controller a candidate of a lateral
-// incident: switches that may have been closed joined the two. Only the sag of an unreported trip crosses a source's bus.
+// incident: switches that may have been closed joined the two. Only a fuse's sag crosses a source's bus.
 func (e Evidence) mayBeCandidate(index grid.SwitchIndex, now time.Duration) bool {
 	return slices.ContainsFunc(e.records, func(record trace.Record) bool {
 		if record.T > now || !isTrip(&record) {
 			return false
 		}
 		tripped := &e.model.Switches[e.model.SwitchByID[record.Switch]]
-		joined := e.listJoined(e.model.Switches[index].Segments[:], func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
-			return e.history.isClosedAt(other, record.T-1) && (!tripped.Remote || e.model.Segments[far].Source == grid.None) ||
-				!e.model.Switches[other].Remote
-		})
+		canCross := func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+			return (e.history.isClosedAt(other, record.T-1) || !e.model.Switches[other].Remote) &&
+				(!tripped.Remote || e.model.Segments[far].Source == grid.None)
+		}
+		joined := e.listJoined(e.model.Switches[index].Segments[:], canCross)
 		return slices.ContainsFunc(tripped.Segments[:], func(side grid.SegmentIndex) bool {
 			return slices.Contains(joined, side)
 		})

@@ -72,7 +72,8 @@ func (e Evidence) listJoined(
 	joined := slices.Clone(starts)
 	for next := 0; next < len(joined); next++ {
 		for _, index := range e.model.Segments[joined[next]].Switches {
-			if far := e.model.Switches[index].Across(joined[next]); !slices.Contains(joined, far) && canCross(index, far) {
+			far := e.model.Switches[index].Across(joined[next])
+			if !slices.Contains(joined, far) && canCross(index, far) {
 				joined = append(joined, far)
 			}
 		}

@@ -11,7 +11,9 @@ var standbyBreaker = []string{
 
 func TestFeederWithANormallyOpenBreakerIsAudited(t *testing.T) {
 	const pickup = isolation + "10.9 close cbA\n20 close cbX\n"
-	run := func(events, script string) story { return story{network: standbyBreaker, events: events, script: script} }
+	run := func(events, script string) story {
+		return story{network: standbyBreaker, events: events, script: script}
+	}
 	allowance := func(kw string) string { return makeOperation(1, `"set_allowance", "sources": ["t2"], "kw": `+kw) }
 	runPromiseCases(t, Ratings, []promiseCase{
 		{"within the allowance", "", run(allowance("3500"), "1.1 operator 0\n"+pickup)},

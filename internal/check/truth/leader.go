@@ -176,35 +176,37 @@ func (c comparison) endsAfterCollapse(sw grid.SwitchIndex, side grid.Side) bool 
 // has closed since its last supply. Until that close is reported, only it lets a command energize f.
 func (c comparison) exemptReplacedFuses(f *fault) (exemptions []exemption) {
 	lateral := &c.segments[c.model.GetSegmentOfBus(f.bus)]
-	c.hasFuseAbove(f.bus, func(sw grid.SwitchIndex) bool {
+	for _, sw := range c.listFusesAbove(f.bus) {
 		if s := &c.switches[sw]; s.isClosed && s.trippedAt > max(f.start, lateral.restoredAt) {
 			exemptions = append(exemptions, c.exemptUntilMoveReported(sw))
 		}
-		return false
-	})
+	}
 	return exemptions
 }
 
 // exemptUnsensedFuses returns an exemption for each fuse above bus, on an ordinary lateral, that has blown and is
 // recorded closed. It applies until the leader must know of that current. No command can energize bus meanwhile.
 func (c comparison) exemptUnsensedFuses(bus string) (exemptions []exemption) {
-	c.hasFuseAbove(bus, func(sw grid.SwitchIndex) bool {
+	for _, sw := range c.listFusesAbove(bus) {
 		if s := &c.switches[sw]; !s.isClosed && s.cause == trace.CauseProtection {
 			exemptions = append(exemptions, s.isPassageUnsensed)
 		}
-		return false
-	})
+	}
 	return exemptions
 }
 
-// hasFuseAbove reports a bus on an ordinary lateral, with a switch above it that is recorded closed and matches.
-func (c comparison) hasFuseAbove(bus string, matches func(grid.SwitchIndex) bool) bool {
+// listFusesAbove returns the switches that are recorded closed above a bus on an ordinary lateral.
+func (c comparison) listFusesAbove(bus string) (fuses []grid.SwitchIndex) {
 	model, draft := c.leader.Model, c.leader.Draft
 	segment := model.GetSegmentOfBus(bus)
-	return draft.Laterals.HasSwitchAbove(model, segment, func(index grid.SwitchIndex) bool {
+	draft.Laterals.HasSwitchAbove(model, segment, func(index grid.SwitchIndex) bool {
 		sw, exists := c.model.SwitchByID[model.Switches[index].ID]
-		return exists && draft.IsClosed(index) && !reachesController(model, segment, index) && matches(sw)
+		if exists && draft.IsClosed(index) && !reachesController(model, segment, index) {
+			fuses = append(fuses, sw)
+		}
+		return false
 	})
+	return fuses
 }
 
 // reachesController reports a path from segment to a switch with a controller that avoids fuse, in any positions.

@@ -44,7 +44,7 @@ type switchState struct {
 	trippedAt  time.Duration
 	// hasOpenedLoop means that both sides kept their supply in its latest trip, so that no other switch sensed a loss.
 	hasOpenedLoop bool
-	// isPassageUnsensed is set by each trip of a switch with no controller. It applies until the leader must know of that current.
+	// isPassageUnsensed applies until the leader must know of its latest trip, if it has no controller.
 	isPassageUnsensed exemption
 	// isMovedByHand means that no commanded move has followed a move by hand.
 	isMovedByHand bool

@@ -36,7 +36,7 @@ const (
 	TypeTagLost        Type = "tag_lost"         // Bus: the API no longer knows a confirmed tag that nobody released
 	TypeOperator       Type = "operator"         // Event, SentT, Refused, Version, ID of its plan: the final answer to an operator event's API write
 	TypeOrder          Type = "order"            // ID, Bus, State, SentT: an order on the zone of Bus began or ended
-	TypeAttested       Type = "attested"         // Bus, SentT: the API accepted a release by follow_advice, which also attests open marks
+	TypeAttested       Type = "attested"         // Bus, SentT: the API accepted a release by follow_advice
 	TypeReportDelayed  Type = "report_delayed"   // Switch, SentT, Delay: its uplink delays an event report by over 0.5 s
 	TypeReports        Type = "reports"          // Count: distinct controller event reports; the auditor sums them
 	TypeProcesses      Type = "processes"        // Count: one host's peak process count; the auditor sums them

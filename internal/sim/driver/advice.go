@@ -28,7 +28,7 @@ func (d *Driver) followAdvice() {
 				patrolled = append(append(patrolled, next.Bus), next.MoreBuses...)
 			case fenmarkv1.NextAction_KIND_RELEASE_HOLD:
 				index, isNamed := d.Model.SwitchByID[next.Switch]
-				if segment.Cause == causeOpenMark && isNamed && d.isClosed(index) { // A release would attest a false mark.
+				if segment.Cause == causeOpenMark && isNamed && d.isClosed(index) { // A release would attest it.
 					inspected = append(inspected, next.Switch)
 				} else {
 					released = append(released, next.Bus)
