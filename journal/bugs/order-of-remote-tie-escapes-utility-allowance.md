@@ -6,6 +6,8 @@
 
 **Fix.** The sum, and the load that a close adds, follow every ordered switch. The sum remembers which dead segments it counts, so a close of the ordered switch itself adds nothing twice.
 
+The first fix did that only in admission. A second tester showed that the planner then counted a pickup of reserved segments twice, and stranded them, as it had before behind an ordered manual switch. The planner and the auctions now add only what is not reserved.
+
 **Cost.** Such an order now holds its room until its step is marked, as the manual says. One walk for each close under that allowance.
 
-**Tests.** `TestOrderOfATieWithAControllerReservesItsLoadOnceInTheUtility`, and `TestAllowanceCountsTheLoadBehindTheSwitchOfAnOrder` with a controller.
+**Tests.** `TestPickupOfLoadThatAnOrderReservesAddsNothingToTheUtility`, `TestOrderOfATieWithAControllerReservesItsLoadOnceInTheUtility`, and `TestAllowanceCountsTheLoadBehindTheSwitchOfAnOrder` with a controller.

@@ -14,6 +14,8 @@ type Allowances struct {
 	GetKW func(grid.SourceIndex) float64
 	// UtilityKW is the load of the whole utility before the plan.
 	UtilityKW float64
+	// IsReserved holds the dead segments that UtilityKW counts.
+	IsReserved map[grid.SegmentIndex]bool
 }
 
 // allowanceExcess is an allowance that the state under consideration breaks.
@@ -28,7 +30,7 @@ func convertToWatts(kw float64) int64 { return int64(math.Ceil(1000 * max(0, kw)
 
 // addWatts follows the energizing of s, or with a sign of -1, its de-energizing.
 func (n *network) addWatts(s *segmentState, sign int64) {
-	if n.feeders[s.feeder].watts += sign * s.watts; s.isDead {
+	if n.feeders[s.feeder].watts += sign * s.watts; s.isDead && !s.isReserved {
 		n.restoredWatts += sign * s.watts
 	}
 }

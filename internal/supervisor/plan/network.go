@@ -25,6 +25,7 @@ type segmentState struct {
 	visitMark     uint32
 	class         segmentClass
 	isDead        bool // in the initial state
+	isReserved    bool // counted in Allowances.UtilityKW
 	isInOutage    bool
 	isActive      bool // a candidate of the regions being searched
 	canEnergize   bool
@@ -122,8 +123,9 @@ type network struct {
 	// baseLength is the number of moves at the start of trail that belong to regions which are not active.
 	baseLength int
 	work       int
-	// restoredWatts is the load of the energized segments that are dead in the initial state.
+	// restoredWatts is the load of the energized segments that are dead in the initial state, and not in isReserved.
 	restoredWatts int64
+	isReserved    map[grid.SegmentIndex]bool
 }
 
 // reset starts a new generation for v.
@@ -175,7 +177,7 @@ func (n *network) loadSegment(index grid.SegmentIndex) *segmentState {
 	segment := &n.model.Segments[index]
 	s.scale = n.view.LoadScale(index)
 	s.size = int64(s.scale * (n.sizePerKW*segment.KW + n.sizePerKVAR*segment.KVAR))
-	s.watts = convertToWatts(s.scale * segment.KW)
+	s.watts, s.isReserved = convertToWatts(s.scale*segment.KW), n.isReserved[index]
 	return s
 }
 

@@ -123,7 +123,9 @@ func (p *Planner) Plan(v View, outage []grid.SegmentIndex, o Options) Result {
 	if o.WorkLimit <= 0 {
 		o.WorkLimit = DefaultWorkLimit
 	}
-	p.options, p.work = o, 0
+	if p.options, p.work, p.isReserved = o, 0, nil; o.Allowances != nil {
+		p.isReserved = o.Allowances.IsReserved
+	}
 	p.resetEvaluator()
 	steps := p.findSequence(v, outage)
 	result := Result{Steps: slices.Concat(steps.opens, steps.transfers, steps.pickups)}

@@ -226,3 +226,15 @@ func TestOutageOfTheTrunkRestrictsWhatLiesBehindAnEarlyOpenMark(t *testing.T) {
 		})
 	}
 }
+
+func TestPickupOfLoadThatAnOrderReservesAddsNothingToTheUtility(t *testing.T) {
+	for _, change := range []func(*grid.Network){func(*grid.Network) {}, leadertest.RemoveController("ab")} {
+		f := leadertest.StartFixture(t, change, leadertest.AddLateral("a4", "x"),
+			leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.From = "x" }))
+		f.SendWrite(&fenmarkv1.SetAllowanceRequest{Kw: new(6000.0)}, "")
+		f.OpenOrder("close ab")
+		f.PlayFault("a2")
+		f.AdvanceTime(leadertest.SettleTime)
+		f.ExpectDead("a2 x")
+	}
+}

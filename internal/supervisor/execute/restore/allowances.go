@@ -49,7 +49,7 @@ func (r *Restorer) refreshReservations() {
 
 // sumPickupKW returns the load that the closes among steps add to term.UtilityLoad.
 func sumPickupKW(services termServices, v term.LoadView, steps []plan.Step) float64 {
-	return v.SumKW(listPickups(services, v, steps))
+	return v.SumAddedKW(listPickups(services, v, steps))
 }
 
 // listPickups returns the dead segments that the closes among steps energize, and no released close does.
@@ -83,6 +83,7 @@ func (v *planView) buildAllowances() *plan.Allowances {
 	}
 	allowances := &plan.Allowances{GetKW: v.Draft.GetAllowanceKW}
 	if v.Draft.HasUtilityAllowance() {
+		allowances.IsReserved = v.UtilityLoad.IsReserved
 		allowances.UtilityKW = v.UtilityLoad.KW + v.reservations.totalKW - v.sumOwnReservedKW() +
 			sumPickupKW(v.termServices, v.LoadView, v.steps)
 	}

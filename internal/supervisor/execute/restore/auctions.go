@@ -138,10 +138,11 @@ func (r *Restorer) awardBlocks(a *auction) {
 	for index, block := range blocks {
 		// The first one has fitted its plan. Its award ends the bidding even if headroomKW is out of date.
 		if block.parent != nil && !block.parent.isAwarded ||
-			index > 0 && block.kw > min(utilityKW, headroomKW[block.source]) {
+			index > 0 && (block.utilityKW > utilityKW || block.kw > headroomKW[block.source]) {
 			continue
 		}
-		block.isAwarded, utilityKW, headroomKW[block.source] = true, utilityKW-block.kw, headroomKW[block.source]-block.kw
+		block.isAwarded, utilityKW = true, utilityKW-block.utilityKW
+		headroomKW[block.source] -= block.kw
 		for _, segment := range block.segments {
 			r.marks[segment].isAwarded = true
 		}
@@ -157,8 +158,8 @@ func (r *Restorer) awardBlocks(a *auction) {
 			*losers = append(*losers, block.segments[0])
 		}
 		// A part of a block may still fit, or all of it on another source.
-		if first := block.segments[0]; block.isAwarded || block.parent == nil && view.GetKW(first) <= utilityKW {
-			r.RecheckSegment(first)
+		if block.isAwarded || block.parent == nil && view.SumAddedKW(block.segments[:1]) <= utilityKW {
+			r.RecheckSegment(block.segments[0])
 		}
 	}
 }

@@ -18,9 +18,9 @@ type pickupBlock struct {
 	source   grid.SourceIndex
 	// parent supplies it, or is nil if that is live.
 	parent *pickupBlock
-	// kw is what an allowance counts. The priority is weight over nominalKW.
-	kw, nominalKW, weight float64
-	isAwarded             bool
+	// kw is what it adds to its source, and utilityKW to the utility. The priority is weight over nominalKW.
+	kw, utilityKW, nominalKW, weight float64
+	isAwarded                        bool
 }
 
 // minNominalKW gives a block with no load a priority.
@@ -101,6 +101,7 @@ func (v *planView) listBlocks(steps []plan.Step) (blocks []*pickupBlock) {
 			}
 			blockOf[segment] = block
 			block.add(&pickupBlock{segments: segments[index : index+1], kw: v.GetKW(segment),
+				utilityKW: v.SumAddedKW(segments[index : index+1]),
 				nominalKW: max(0, v.Model.Segments[segment].KW), weight: max(0, v.Model.Segments[segment].Weight)})
 		}
 	}
@@ -108,7 +109,7 @@ func (v *planView) listBlocks(steps []plan.Step) (blocks []*pickupBlock) {
 }
 
 func (b *pickupBlock) add(other *pickupBlock) {
-	b.segments = append(b.segments, other.segments...)
+	b.segments, b.utilityKW = append(b.segments, other.segments...), b.utilityKW+other.utilityKW
 	b.kw, b.nominalKW, b.weight = b.kw+other.kw, b.nominalKW+other.nominalKW, b.weight+other.weight
 }
 

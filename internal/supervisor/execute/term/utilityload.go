@@ -12,8 +12,8 @@ type UtilityLoad struct {
 	KW float64
 	// DeadNominalKW is the load of the dead segments at a scale of 1.
 	DeadNominalKW float64
-	// isReserved holds the dead segments that KW counts.
-	isReserved map[grid.SegmentIndex]bool
+	// IsReserved holds the dead segments that KW counts.
+	IsReserved map[grid.SegmentIndex]bool
 	// summedAt and version identify the step that computed KW. Each close that is released since has added to it.
 	summedAt time.Duration
 	version  uint64
@@ -36,7 +36,7 @@ func (t *Term) RefreshUtilityLoad(maxAge time.Duration) {
 		load.KW, load.DeadNominalKW = load.KW+part.liveKW, load.DeadNominalKW+part.deadNominalKW
 		joined = append(joined, part.joined...)
 	}
-	load.isReserved = map[grid.SegmentIndex]bool{}
+	load.IsReserved = map[grid.SegmentIndex]bool{}
 	t.UtilityLoad = load
 	t.ReserveUtilityLoad(joined)
 }
@@ -46,15 +46,25 @@ func (t *Term) ReserveUtilityLoad(energized []grid.SegmentIndex) {
 	view := t.NewLoadView(t.Now)
 	for _, segment := range t.ListUnreserved(t.Draft.MayAddLoad, energized) {
 		t.UtilityLoad.KW += view.GetKW(segment)
-		t.UtilityLoad.isReserved[segment] = true
+		t.UtilityLoad.IsReserved[segment] = true
 	}
 }
 
 // ListUnreserved returns the dead segments of ListJoinedDead that UtilityLoad lacks.
 func (t *Term) ListUnreserved(isClosed func(grid.SwitchIndex) bool, energized []grid.SegmentIndex) []grid.SegmentIndex {
 	return slices.DeleteFunc(t.ListJoinedDead(isClosed, energized), func(segment grid.SegmentIndex) bool {
-		return !t.Draft.IsDead(segment) || t.UtilityLoad.isReserved[segment]
+		return !t.Draft.IsDead(segment) || t.UtilityLoad.IsReserved[segment]
 	})
+}
+
+// SumAddedKW returns what a pickup of segments adds to UtilityLoad.
+func (v LoadView) SumAddedKW(segments []grid.SegmentIndex) (kw float64) {
+	for _, segment := range segments {
+		if !v.UtilityLoad.IsReserved[segment] {
+			kw += v.GetKW(segment)
+		}
+	}
+	return kw
 }
 
 // loadPartLength is the number of segments that one task sums. It is fixed, so that no sum depends on the workers.
