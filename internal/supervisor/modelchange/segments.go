@@ -54,6 +54,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		merged.LossClocks = nil // Those of one predecessor may follow the loss of another.
 		merged.RepairedMs = min(merged.RepairedMs, other.RepairedMs)
 		merged.LostTestBeforeMs = max(merged.LostTestBeforeMs, other.LostTestBeforeMs)
+		merged.LostTestAfterMs = min(merged.LostTestAfterMs, other.LostTestAfterMs)
 		merged.RetestInterruptions = slices.Concat(merged.RetestInterruptions, other.RetestInterruptions)
 	}
 	c.convertRestriction(segment, merged)

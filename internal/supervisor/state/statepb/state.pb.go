@@ -1954,6 +1954,8 @@ type Segment struct {
 	Finding *Finding  `protobuf:"bytes,60,opt,name=finding,proto3" json:"finding,omitempty"`
 	// A line test whose log entry is lost may have failed on this outage before this log time, or 0.
 	LostTestBeforeMs uint64 `protobuf:"varint,110,opt,name=lost_test_before_ms,json=lostTestBeforeMs,proto3" json:"lostTestBeforeMs,omitempty"`
+	// Unless 0, the log time of an entry that is known to precede the lost ones, and so that test too.
+	LostTestAfterMs uint64 `protobuf:"varint,111,opt,name=lost_test_after_ms,json=lostTestAfterMs,proto3" json:"lostTestAfterMs,omitempty"`
 	// De-energized by a person, or by a rejected plan: not restored automatically.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// Only in format 2, where a release cleared `held` and kept this.
@@ -2063,6 +2065,13 @@ func (x *Segment) GetFinding() *Finding {
 func (x *Segment) GetLostTestBeforeMs() uint64 {
 	if x != nil {
 		return x.LostTestBeforeMs
+	}
+	return 0
+}
+
+func (x *Segment) GetLostTestAfterMs() uint64 {
+	if x != nil {
+		return x.LostTestAfterMs
 	}
 	return 0
 }
@@ -4705,6 +4714,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.Condition = m.Condition
 	r.Carried = m.Carried
 	r.LostTestBeforeMs = m.LostTestBeforeMs
+	r.LostTestAfterMs = m.LostTestAfterMs
 	r.Held = m.Held
 	r.HeldByOpen = m.HeldByOpen
 	r.HeldMs = m.HeldMs
@@ -7068,6 +7078,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.LostTestAfterMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LostTestAfterMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.LostTestBeforeMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LostTestBeforeMs))
@@ -9811,6 +9828,7 @@ func (m *Segment) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LostTestBeforeMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.LostTestAfterMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.AssumedSupplyMs)
 	for _, e := range m.LossClocks {
 		l = e.SizeVT()
@@ -13176,6 +13194,15 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostTestBeforeMs = 0
 			m.LostTestBeforeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostTestAfterMs", wireType)
+			}
+			m.LostTestAfterMs = 0
+			m.LostTestAfterMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
