@@ -11,6 +11,8 @@ import (
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/replication/memstore"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 // restoreOfflineBackup restores every replica from the store of the replica with the index survivor.
@@ -57,5 +59,35 @@ func TestUncommittedEntriesOfAnOfflineBackupHideNoLostTag(t *testing.T) {
 		if err := checkRestore(uncommittedCount); err != nil {
 			t.Errorf("with %d uncommitted entries: %v", uncommittedCount, err)
 		}
+	}
+}
+
+// Another leader's entries may replace the uncommitted ones, and may have released a line test before their time.
+func TestOfflineBackupDatesALossFromItsLastCommittedEntry(t *testing.T) {
+	g := startModelGroup(t, 0)
+	g.commitWrite(alice, &fenmarkv1.PlaceTagRequest{Switch: "s1"})
+	log, err := g.stores[g.findLeader()].Load()
+	g.check(err)
+	before, _, err := replica.ReplayLog(g.initial, log)
+	g.check(err)
+	last, err := state.Decode(before.Data)
+	g.check(err)
+	for _, delayMS := range []uint64{1000, 9000} {
+		data, err := (&statepb.Entry{Format: last.Format, ModelDigest: last.ModelDigest, LastId: last.LastId,
+			LogTimeMs: last.LogTimeMs + delayMS, Segments: []*statepb.Segment{{Index: 1, Dead: true}}}).MarshalVT()
+		g.check(err)
+		entry := log.Entries[len(log.Entries)-1]
+		entry.Index, entry.Data = entry.Index+1, data
+		log.Entries = append(log.Entries, entry)
+	}
+	log.State.Commit = before.Index + 1
+	backup, _, err := replica.ReplayLog(g.initial, log)
+	g.check(err)
+	backup.Data, err = supervisor.PrepareRestore(backup.Data, 0, time.Unix(0, 0))
+	g.check(err)
+	restored, err := state.Decode(backup.Data)
+	g.check(err)
+	if actual := restored.Segments[0].LostTestAfterMs; actual != last.LogTimeMs+1000 {
+		t.Errorf("lost_test_after_ms is %d, expected %d", actual, last.LogTimeMs+1000)
 	}
 }

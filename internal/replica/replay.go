@@ -17,11 +17,16 @@ func (r *Replica) ExportLog() replication.Contents { return r.node.ExportContent
 // ReplayLog returns the state at the end of a log that began with model, committed or not, and its last entry's time.
 func ReplayLog(model *grid.Model, log replication.Contents) (replication.Snapshot, time.Time, error) {
 	machine := newReplayMachine(model, nil)
+	machine.commitIndex = log.State.Commit
 	snapshot, err := replication.ReplayContents(log, machine)
 	if err = cmp.Or(err, machine.failure); err != nil {
 		return snapshot, time.Time{}, err
 	}
 	decoded, err := state.Decode(snapshot.Data)
+	if err == nil {
+		supervisor.MarkCommittedTime(decoded, machine.committedMS)
+		snapshot.Data, err = decoded.MarshalVT()
+	}
 	return snapshot, time.UnixMilli(decoded.GetWallMs()), err
 }
 
@@ -40,6 +45,8 @@ type replayMachine struct {
 	supervisor *supervisor.Supervisor
 	observer   Observer // may be nil
 	failure    error    // the first error of Apply or Snapshot
+	// committedMS is the log time of the last entry up to commitIndex, or 0.
+	commitIndex, committedMS uint64
 }
 
 func newReplayMachine(model *grid.Model, observer Observer) *replayMachine {
@@ -50,6 +57,9 @@ func newReplayMachine(model *grid.Model, observer Observer) *replayMachine {
 
 func (m *replayMachine) Apply(index, _ uint64, data []byte) {
 	_, err := m.supervisor.Apply(0, index, data)
+	if index <= m.commitIndex {
+		m.committedMS = m.supervisor.Committed.GetEntryTimeMS()
+	}
 	if m.failure = cmp.Or(m.failure, err); m.failure == nil && m.observer != nil {
 		m.observer.ObserveEntry(m.supervisor.Committed.Model, index, data)
 	}
@@ -63,6 +73,9 @@ func (m *replayMachine) Snapshot() []byte {
 
 func (m *replayMachine) Restore(index uint64, data []byte) error {
 	err := m.supervisor.Restore(0, index, data)
+	if err == nil && index <= m.commitIndex {
+		m.committedMS = m.supervisor.Committed.GetEntryTimeMS()
+	}
 	if err == nil && m.observer != nil {
 		m.observer.ObserveSnapshot(m.supervisor.Committed.Model, index, data)
 	}

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +18,19 @@ const (
 	earlierStopInfix  = "; closing was ALREADY stopped: "
 )
 
+// MarkCommittedTime records in the dead segments of snapshot that its entries up to the log time committedMS are
+// committed, so that a loss of later entries hides no earlier line test. It leaves an earlier doubt as it is.
+func MarkCommittedTime(snapshot *statepb.Entry, committedMS uint64) {
+	if slices.ContainsFunc(snapshot.Switches, func(record *statepb.Switch) bool { return record.Unverified }) {
+		return
+	}
+	for _, record := range snapshot.Segments {
+		if record.Dead && record.LostTestBeforeMs == 0 && record.LostTestAfterMs == 0 {
+			record.LostTestAfterMs = committedMS
+		}
+	}
+}
+
 // PrepareRestore returns the snapshot of a backup as a restored cluster must start from it. Any entry after committedIndex may be lost,
 // so closing is stopped, and the first leader verifies every open switch and confirms every tag anew.
 func PrepareRestore(data []byte, committedIndex uint64, restoredAt time.Time) ([]byte, error) {
@@ -26,6 +40,9 @@ func PrepareRestore(data []byte, committedIndex uint64, restoredAt time.Time) ([
 	}
 	if snapshot.Policy == nil {
 		snapshot.Policy = &statepb.Policy{}
+	}
+	if committedIndex != 0 {
+		MarkCommittedTime(snapshot, snapshot.LogTimeMs)
 	}
 	policy := snapshot.Policy
 	if !policy.EntriesLost || committedIndex < policy.LostFrom {

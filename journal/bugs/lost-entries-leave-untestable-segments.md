@@ -12,6 +12,8 @@ An assumption that rests only on an unproved election also ends when the same le
 **Why it is safe.** A test reaches a segment only through closed switches, so its switch is among those examined, and its record would hold the event. A switch with no controller, a silent one, a gap or a new cabinet
 prevents the proof. The same records hold the trip's indications, so a located fault is derived again. Tags and holds are checked elsewhere, and a known loss still stops closing until an operator resumes it.
 
+[A later fix](takeover-strands-every-outage.md) makes that proof work on an ordinary fleet.
+
 **Cost.** Beside a switch with no controller, or one that has failed any line test, the segment still needs a line test or a repair report.
 
 **Tests.** `TestCompleteRecordsRefuteALostLineTest` and `TestRestoreForgetsNoFailedLineTest` in `internal/supervisor/execute`. The cases `lost-entries-leave-untestable-segments`, `silent-tie-at-unproved-election` and `log-proved-complete-beside-silent-tie` in `internal/check/fuzz`.

@@ -33,8 +33,9 @@ func New(l *timeline.Timeline, records Records) *Estimate {
 
 // IsLostTestRefuted is linetest.IsLostTestRefuted for a segment with a SegmentRecord.LostTestBefore.
 func (e *Estimate) IsLostTestRefuted(segment grid.SegmentIndex) bool {
-	lostBefore := e.records.GetSegmentRecord(segment).LostTestBefore
-	return lostBefore != 0 && linetest.IsLostTestRefuted(e.Timeline, segment, lostBefore)
+	record := e.records.GetSegmentRecord(segment)
+	return record.LostTestBefore != 0 &&
+		linetest.IsLostTestRefuted(e.Timeline, segment, record.LostTestAfter, record.LostTestBefore)
 }
 
 // IsCurrent is that of the Timeline.

@@ -22,7 +22,8 @@ type SegmentRecord struct {
 	// RepairedAt is when it was last reported free of faults, or 0.
 	RepairedAt time.Duration
 	// LostTestBefore, unless 0, follows a line test that may have failed on the segment, and of which no record is left.
-	LostTestBefore time.Duration
+	// LostTestAfter, unless 0, precedes that test.
+	LostTestAfter, LostTestBefore time.Duration
 	// Candidates lists the switches that a fault in the segment may have tripped unseen since RepairedAt.
 	Candidates []Candidate
 	// IsDead means that it is logged as dead.

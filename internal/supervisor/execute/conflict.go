@@ -50,6 +50,6 @@ func (l *Leader) recordConflict(conflict replication.Conflict) {
 		return
 	}
 	l.SetClosingStopped(true, lostEntriesReason)
-	l.observer.AssumeLostTests()
+	l.observer.AssumeLostTests(false)
 	l.Logger.Error("committed log entries were lost; all closing is stopped", "term", conflict.Term, "index", conflict.Index)
 }

@@ -110,9 +110,15 @@ func (x *Sets) findPhaseStartWindow(t timeline.Terminal, phase int) (before, aft
 		t.GetPhase(before) == phase-1 && t.GetPhase(after) == phase
 }
 
-// IsLostTestRefuted reports that no line test can have failed on segment between its last lasting supply and the log
-// time lostBefore. A segment with no controller shares the outages of those to which closed switches join it.
-func IsLostTestRefuted(l *timeline.Timeline, segment grid.SegmentIndex, lostBefore time.Duration) bool {
+// IsLostTestRefuted reports that no line test can have failed on segment before the log time lostBefore, and after
+// either its last lasting supply or, unless that is 0, the log time lostAfter. A segment with no controller shares the
+// outages of those to which closed switches join it.
+func IsLostTestRefuted(l *timeline.Timeline, segment grid.SegmentIndex, lostAfter, lostBefore time.Duration) bool {
+	end := timeline.NewLogInstant(lostBefore)
+	if lostAfter != 0 && isRecordedUntested(l, l.Settings.Laterals.GetAnchor(segment),
+		timeline.NewMomentBetween(timeline.NewLogInstant(lostAfter), end)) {
+		return true
+	}
 	hasController := func(s *timeline.Segment) bool {
 		return slices.ContainsFunc(s.Terminals, func(t timeline.Terminal) bool { return t.Device.Remote })
 	}
@@ -122,8 +128,11 @@ func IsLostTestRefuted(l *timeline.Timeline, segment grid.SegmentIndex, lostBefo
 		sensed = l.WalkWithLaterals(segment, isJoint)
 		sensed = slices.DeleteFunc(slices.Clone(sensed), func(s *timeline.Segment) bool { return !hasController(s) })
 	}
-	return len(sensed) > 0 &&
-		!slices.ContainsFunc(sensed, func(s *timeline.Segment) bool { return !isRecordedUntested(l, s, lostBefore) })
+	return len(sensed) > 0 && !slices.ContainsFunc(sensed, func(s *timeline.Segment) bool {
+		lasting := l.FindLastingSupply(s)
+		return lasting == timeline.Unmeasured ||
+			!isRecordedUntested(l, s.Index, timeline.NewMomentBetween(l.DatePhase(s, lasting+1), end))
+	})
 }
 
 func isRecordedClosed(t timeline.Terminal) bool {
@@ -133,20 +142,30 @@ func isRecordedClosed(t timeline.Terminal) bool {
 	return t.IsClosed
 }
 
-// isRecordedUntested is IsLostTestRefuted for a segment with a controller. Every controller that may have made or
-// conducted such a test must have a gap-free record of that time, with no failed test. A switch with no controller
-// makes none, but may have conducted one whatever its record shows, since its marks may be lost too.
-func isRecordedUntested(l *timeline.Timeline, s *timeline.Segment, lostBefore time.Duration) bool {
-	lasting := l.FindLastingSupply(s)
-	if lasting == timeline.Unmeasured {
-		return false
-	}
-	reached, _ := l.Walk(s.Index, func(t timeline.Terminal) bool { return !t.Device.Remote || t.WasEverClosed() })
-	doubt := timeline.NewMomentBetween(l.DatePhase(s, lasting+1), timeline.NewLogInstant(lostBefore))
-	return !slices.ContainsFunc(reached, func(member *timeline.Segment) bool {
-		return slices.ContainsFunc(member.Terminals, func(t timeline.Terminal) bool {
-			return t.Device.Remote && (!l.IsRecordedAround(t.Switch, doubt) ||
-				slices.ContainsFunc(t.Events, func(event switchio.Event) bool { return event.TestFailed }))
-		})
+// isRecordedUntested reports that no line test can have failed on segment during doubt. Every controller that may have
+// made or conducted such a test must have a gap-free record of that time, with no failed test. A switch with no
+// controller makes none, but may have conducted one whatever its record shows, since its marks may be lost too.
+func isRecordedUntested(l *timeline.Timeline, segment grid.SegmentIndex, doubt timeline.Moment) bool {
+	reached, _ := l.Walk(segment, func(t timeline.Terminal) bool {
+		return !t.Device.Remote || slices.ContainsFunc(listEventsSince(l, t.Switch, doubt),
+			func(event switchio.Event) bool { return event.Closed })
 	})
+	mayHaveTested := func(t timeline.Terminal) bool {
+		return t.Device.Remote && (!l.IsRecordedAround(t.Switch, doubt) ||
+			slices.ContainsFunc(listEventsSince(l, t.Switch, doubt)[1:],
+				func(event switchio.Event) bool { return event.TestFailed }))
+	}
+	return !slices.ContainsFunc(reached, func(member *timeline.Segment) bool {
+		return slices.ContainsFunc(member.Terminals, mayHaveTested)
+	})
+}
+
+// listEventsSince returns the events of s from the last one that provably precedes moment, or all if none does.
+func listEventsSince(l *timeline.Timeline, s *timeline.Switch, moment timeline.Moment) []switchio.Event {
+	for index := len(s.Events) - 1; index > 0; index-- {
+		if l.IsBefore(l.DateEvent(s, index), moment) {
+			return s.Events[index:]
+		}
+	}
+	return s.Events
 }

@@ -6,6 +6,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
@@ -118,4 +119,51 @@ func TestRestoreKeepsAFaultThatALineTestLocated(t *testing.T) {
 	f.ReplaceCabinets("a12", "a23", "ab", "ac")
 	f.RestoreBackup(backup)
 	leadertest.ExpectEqual(t, "the condition of a3", f.GetSegment("a3").Condition, statepb.Condition_CONDITION_FAULTED)
+}
+
+// startWithOutageAfterRecloses leaves a3, a4 and the lateral x dead with closing stopped. Only ab can test them, and
+// the records of feeder a no longer reach back to the first trip.
+func startWithOutageAfterRecloses(t *testing.T) *leadertest.Fixture {
+	f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a4", "x"), leadertest.KeepLineTests("ab"),
+		leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) { record.RecloseS = []float64{1, 1, 1} }))
+	f.SetClosingStopped(true)
+	f.PlayFault("a2")
+	f.AdvanceTime(leadertest.CompactionTime)
+	return f
+}
+
+func TestRecordsSinceTheBackupRefuteALostLineTest(t *testing.T) {
+	f := startWithOutageAfterRecloses(t)
+	f.BeginEvent(scenario.Event{Type: scenario.SwitchLocal, Switches: []string{"ab"}})
+	f.RestoreBackup(f.TakeBackup())
+	f.SetClosingStopped(false)
+	f.AdvanceTime(2 * leadertest.SettleTime)
+	f.ExpectDead("a2")
+}
+
+func TestLineTestThatFailedAfterTheBackupIsNotRefuted(t *testing.T) {
+	for name, loseEvent := range map[string]func(*leadertest.Fixture){
+		"kept":        func(*leadertest.Fixture) {},
+		"new cabinet": func(f *leadertest.Fixture) { f.ReplaceCabinets("ab") },
+		"silent":      func(f *leadertest.Fixture) { f.CutRadio("ab") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startWithOutageAfterRecloses(t)
+			backup := f.TakeBackup()
+			f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})
+			endLocalMode := f.BeginEvent(scenario.Event{Type: scenario.SwitchLocal, Switches: []string{"ac"}})
+			f.AdvanceTime(time.Second)
+			f.SetClosingStopped(false)
+			f.WaitUntil(func() bool { return f.CountRecords(leadertest.IsFailedTest) > 0 })
+			f.BeginEvent(scenario.Event{Type: scenario.SwitchLocal, Switches: []string{"ab"}})
+			f.AdvanceTime(leadertest.SettleTime)
+			loseEvent(f)
+			f.RestoreBackup(backup)
+			endLocalMode()
+			f.SetClosingStopped(false)
+			f.AdvanceTime(3 * leadertest.SettleTime)
+			leadertest.ExpectEqual(t, "the number of moves of ac", f.CountMovesOf("ac"), 0)
+			leadertest.ExpectEqual(t, "whether x may have failed a test", f.GetSegment("x").LostTestBeforeMs != 0, true)
+		})
+	}
 }

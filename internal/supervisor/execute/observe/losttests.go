@@ -14,11 +14,14 @@ import (
 
 // AssumeLostTests follows a known loss of entries. Each outage that may have begun by now needs a line test or a later repair report.
 // markDead applies that to the outages that are not logged yet.
-func (o *Observer) AssumeLostTests() {
+// Only a restore shows where the lost entries begin.
+func (o *Observer) AssumeLostTests(isRestore bool) {
 	beforeMS := term.RoundUpMS(o.StampLogTime() + max(0, o.Since+o.GetCloseDelay()-o.Now))
 	o.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.LostTestBeforeMs = beforeMS })
 	for _, segment := range o.Draft.DeadSegments() {
-		o.assumeLostTest(segment, beforeMS)
+		if o.assumeLostTest(segment, beforeMS); !isRestore {
+			o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.LostTestAfterMs = 0 })
+		}
 	}
 }
 
@@ -55,8 +58,10 @@ func (o *Observer) revokeLostTests() {
 		return
 	}
 	for _, segment := range slices.Sorted(maps.Keys(o.revocableLostTests)) {
-		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.LostTestBeforeMs = 0 })
+		o.Draft.UpdateSegment(segment, clearLostTest)
 		o.WakeSegment(segment)
 	}
 	clear(o.revocableLostTests)
 }
+
+func clearLostTest(record *statepb.Segment) { record.LostTestAfterMs, record.LostTestBeforeMs = 0, 0 }

@@ -382,7 +382,8 @@ func (o *Observer) endOutage(segment grid.SegmentIndex, update func(*statepb.Seg
 	o.Draft.LowerVerdict(segment, proofs, func(record *statepb.Segment) {
 		state.SetLastInterruption(record, state.GetIncident(record), state.GetOutageStartMS(record), o.Draft.WallMS())
 		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, state.GetIncident(record)
-		record.LostTestBeforeMs, record.LowLoad, record.Condition = 0, load, statepb.Condition_CONDITION_NONE
+		clearLostTest(record)
+		record.LowLoad, record.Condition = load, statepb.Condition_CONDITION_NONE
 		record.Unpatrolled, record.FaultFound, record.DeadBeforeMs = false, false, 0
 		record.RepairedWithoutFault = false
 		update(record)

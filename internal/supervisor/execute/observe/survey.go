@@ -173,7 +173,7 @@ func (o *Observer) RecordSurvey(survey *Survey) {
 	}
 	o.recordOrigins(survey.origins)
 	for _, segment := range survey.untested { // A sighting may assume a new test, so it comes later.
-		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.LostTestBeforeMs = 0 })
+		o.Draft.UpdateSegment(segment, clearLostTest)
 	}
 	for _, s := range survey.sightings {
 		o.recordSighting(s.sw, s.inference)

@@ -37,7 +37,7 @@ func (o *Observer) recordRestore() {
 	o.UnprovedElection = true
 	o.recordUnprovedElection()
 	o.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.Restored, policy.UnprovedFrom = false, 0 })
-	o.AssumeLostTests()
+	o.AssumeLostTests(true)
 	for _, tag := range o.Draft.Tags() {
 		tag = tag.CloneVT()
 		tag.Version = o.Draft.Version

@@ -96,6 +96,7 @@ func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRec
 	logged := r.Draft.Segment(segment)
 	record := estimate.SegmentRecord{
 		RepairedAt: FromMS(logged.RepairedMs), LostTestBefore: FromMS(logged.LostTestBeforeMs),
+		LostTestAfter: FromMS(logged.LostTestAfterMs),
 	}
 	record.Restriction = r.describeRestriction(segment)
 	record.IsDead, record.IsLostSource = logged.Dead, state.HoldsLostSource(logged)
