@@ -1,8 +1,8 @@
 package observe
 
 import (
-	"iter"
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
