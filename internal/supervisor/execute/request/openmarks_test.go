@@ -238,3 +238,15 @@ func TestPickupOfLoadThatAnOrderReservesAddsNothingToTheUtility(t *testing.T) {
 		f.ExpectDead("a2 x")
 	}
 }
+
+func TestUtilityAllowanceCountsTheLoadBehindTheClosedBreakerOfALostSource(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	f.OpenSwitch("a34")
+	f.SendWrite(&fenmarkv1.SetAllowanceRequest{Kw: new(5500.0)}, "")
+	f.SetFeederMode("c", fenmarkv1.Mode_MODE_DISABLED)
+	f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"c"}})
+	f.AdvanceTime(leadertest.SettleTime)
+	f.CloseSwitch("a34", "above its allowance")
+	f.OpenSwitch("c-cb")
+	f.CloseSwitch("a34", "")
+}
