@@ -12,6 +12,8 @@ Found by the [check of answers](../true-answers.md), in `fuzz` and in `ice-days`
 | A withdrawn outage kept its part before a change of the model. | Only its last part was withdrawn. | A part that nothing continues is dropped. | `TestCorrectionWithdrawsThePartBeforeAModelChange` |
 | "Opening tie drops no customers", for 1,327. | The walk took a lost source for a supply. | An open counts only sources that are not lost. | `TestOpenOfTheTieThatBackfeedsALostSourceDropsItsLoad` |
 | A report of no fault gave a live lateral an interruption of 8,636 s, and **ended the search for another blown fuse.** | The report showed that its fuse had cleared one incident, and was then applied to the one with the nearest load. | It applies only to an incident for which it shows that. | `TestPatrolOfAReplacedFuseEndsNoLaterSearch` |
+| With two fuses blown in one zone, a second report on one lateral **ended the search for the other.** | An open mark counts in every search of its fuse, and each report explained one of them. | The report that explains one search takes that fuse out of the others. | `TestRepeatedReportOfOneFuseEndsNoSecondSearch` |
+| A segment was listed as `no_path` beside a tie whose close admission kept refusing. | The refusal was shown for 5 s, and the pause before the next attempt lasted up to 16 s. | It is shown for the whole pause. | `TestRefusedTieIsNotCalledMissingDuringItsPause` |
 
 Over DNP3, an outage whose switches disagreed on its number got a new incident at each report. It now keeps its own. That has no test of its own.
 

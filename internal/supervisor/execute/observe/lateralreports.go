@@ -129,6 +129,13 @@ func (o *Observer) RecordLateralRepair(segments []grid.SegmentIndex, outcome Rep
 			// The crew has passed every fuse, and marks each one that it finds open.
 			incident.Candidates = slices.DeleteFunc(incident.Candidates, o.isUninspectedFuse)
 		}
+		if explained != nil && logged != explained && !incident.Explained {
+			// One open of the fuse has cleared one passage, so no further report may end this search by it.
+			incident.Candidates = slices.DeleteFunc(incident.Candidates, func(candidate *state.Candidate) bool {
+				return grid.SwitchIndex(candidate.Switch) == fuse && candidate.State == state.CandidateOpened &&
+					len(o.listSuspects(incident, candidate)) == 0 && slices.ContainsFunc(logged.Candidates, o.isUninspectedFuse)
+			})
+		}
 		o.putIncident(incident)
 	}
 }

@@ -150,3 +150,17 @@ func TestPatrolOfAReplacedFuseEndsNoLaterSearch(t *testing.T) {
 	leadertest.ExpectEqual(t, "the number of searches that include s-z",
 		len(f.GetTerm().Draft.ListIncidentsOfSwitch(f.Model.SwitchByID["s-z"])), 2)
 }
+
+func TestRepeatedReportOfOneFuseEndsNoSecondSearch(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddThreeLaterals)
+	removeFaultOfY := f.PlayFault("y")
+	f.PlayFault("x")
+	f.MarkPosition("s-y", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	removeFaultOfY()
+	f.ReportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_FOUND, "y")
+	f.ReplaceFuse("s-y")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ReportWithFinding(fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND, "y")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectOutages("x:possible_trip z:possible_trip")
+}

@@ -87,6 +87,14 @@ func (r *Releaser) GetRefusal(sw grid.SwitchIndex) error {
 	return nil
 }
 
+// ExplainRefusal is GetRefusal, but lasts as long as the pause that the refusal has caused.
+func (r *Releaser) ExplainRefusal(sw grid.SwitchIndex) error {
+	if s := r.stepFailures[sw]; r.Now < s.retryAt && s.lastFailedAt-s.refusedAt < term.TransferInterval {
+		return s.refusal
+	}
+	return r.GetRefusal(sw)
+}
+
 // failureReasons names the results after which a step fails. After any other, it is tried again.
 var failureReasons = map[fieldlink.Result]string{
 	fieldlink.ResultLocal:          "the switch is in local mode",

@@ -149,7 +149,7 @@ func (r *Restorer) FindExplanation(segment grid.SegmentIndex, validAt time.Durat
 func (v *planView) findRefusal(segment grid.SegmentIndex) error {
 	for _, member := range v.FindDeadComponent(segment) {
 		for _, sw := range v.Model.Segments[member].Switches {
-			refusal := v.releaser.GetRefusal(sw)
+			refusal := v.releaser.ExplainRefusal(sw)
 			if refusal == nil && !v.Draft.IsClosed(sw) && v.CanEnergize(segment) && v.isAvailable(sw) {
 				refusal = v.checkBlocks(sw)
 			}
