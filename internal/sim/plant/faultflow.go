@@ -14,7 +14,10 @@ const FaultCurrentA = 3000
 func (t *transaction) updateFaultFlows() {
 	behavior := &t.settings.Devices
 	for _, s := range t.switches {
-		s.FaultFlow, s.IsCollapsed = switchio.NoPassage, [2]bool{}
+		s.FaultFlow = switchio.NoPassage
+		for side, segment := range s.sides { // The far side of an open switch may belong to another region.
+			s.IsCollapsed[side] = s.IsCollapsed[side] && segment == nil
+		}
 	}
 	for _, faulted := range t.segments {
 		if !behavior.SensesFaultCurrent() || !faulted.Live || len(faulted.listFaults()) == 0 {
