@@ -18,3 +18,6 @@ With the other waits it ends the case: seeds 4 and 7 of the first 8 failed, and 
 **Cost.** A close whose far side stays dead, and a flag beside a dead side, are reported one `report_ms` later.
 
 **Test.** `TestSupplyThatShowsNoVoltageIsALossWithItsPassage`, `TestFlagThatComesWithTheReturnOfVoltageBelongsToTheNextLoss`, `TestCollapseProvesNoOpenBeforeItsTripIsDue`, and the cases `close-onto-bolted-fault-shows-no-voltage` and `backfeed-onto-bolted-fault`.
+
+**A second incident.** In 4 of 6 runs of that case, the report filed the faulted segment under a new incident. The switch that missed the shots moved the earliest time of its loss beyond the latest, and that passed for
+another loss. Bounds that contradict each other by any amount now move no segment, and 12 of 12 runs pass.

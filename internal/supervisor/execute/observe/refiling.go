@@ -85,7 +85,7 @@ func (o *Observer) refileOutages(s *sectionSupply) {
 		if !isDated || record.UnconfirmedOutageCount > 1 { // With a higher count, its records end in an earlier outage.
 			continue
 		}
-		if !bounds.overlaps(bounds) { // Its switches disagree on which outage this is, so no loss would ever match.
+		if bounds.after > bounds.before { // Its switches disagree on which outage this is, as after shots that one missed.
 			continue
 		}
 		loss := o.getSharedLoss(segment)
