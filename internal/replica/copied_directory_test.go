@@ -1,15 +1,14 @@
 package replica_test
 
 import (
-	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/replica"
-	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 // splitGroup has two majorities that share the field: the leader with the follower, and a copy of the follower's
@@ -133,11 +132,22 @@ func TestHolderOfAnAcknowledgedWriteYieldsToTheCopyOnlyAfterAResume(t *testing.T
 	}
 }
 
+// requireProblem fails unless the replica with index names a problem with fragment.
+func (g *modelGroup) requireProblem(index int, fragment string) {
+	g.t.Helper()
+	problems := g.replicas[index].DescribeCluster(g.readClock(index)).Replicas[index].Problems
+	if !strings.Contains(strings.Join(problems, "\n"), fragment) {
+		g.t.Errorf("replica %d has the problems %q, expected %q", index, problems, fragment)
+	}
+}
+
+// Within 500 ms of the commit, the holder's disk shows the tag as uncommitted.
 func TestHolderThatRestartsKeepsItsWriteFromTheCopy(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "copied-replica-directory", func() error {
+	for _, delay := range []time.Duration{0, time.Second} {
 		s := startSplitGroup(t)
 		s.acknowledgeTagInWindow()
+		s.advanceBoth(delay)
 		s.moveToFirstGroup(s.lagging)
 		s.moveToFirstGroup(s.follower)
 		s.restartReplica(s.leader)
@@ -145,10 +155,48 @@ func TestHolderThatRestartsKeepsItsWriteFromTheCopy(t *testing.T) {
 			t.Error("closing goes on, expected a stop")
 		}
 		if s.replicas[s.leader].Status().DiscardedIndex != 0 {
-			return errors.New("the holder has discarded the acknowledged tag")
+			t.Fatalf("after a restart at %v, the holder has discarded the acknowledged tag", delay)
 		}
-		return nil
-	})
+		s.requireProblem(s.leader, "restore from an offline backup of this replica")
+		s.acknowledgeWrite(&fenmarkv1.SetClosingStoppedRequest{})
+		if s.advanceTime(10 * time.Second); s.replicas[s.leader].Status().DiscardedIndex == 0 {
+			t.Errorf("the holder has status %+v after a resume, expected it to follow", s.replicas[s.leader].Status())
+		}
+	}
+}
+
+// acknowledgeTagWithCopy has the second majority acknowledge a tag, and the first elect a leader of a higher term.
+// It then stops the copy.
+func (s *splitGroup) acknowledgeTagWithCopy() {
+	if !s.placeTag(s.second, "b3") || s.placeTag(s.modelGroup, "b2") {
+		s.t.Fatal("expected only the second majority to acknowledge a tag")
+	}
+	s.moveToFirstGroup(s.lagging)
+}
+
+func TestWriteOfTheCopysMajorityIsKeptOnceTheCopyHasStopped(t *testing.T) {
+	t.Parallel()
+	s := startSplitGroup(t)
+	s.acknowledgeTagWithCopy()
+	s.restartReplica(s.lagging)
+	if s.advanceTime(15 * time.Second); len(s.stores[s.lagging].DivergedLogs) > 0 {
+		t.Fatal("the holder has discarded the acknowledged tag")
+	}
+	s.requireProblem(s.lagging, "restore from an offline backup of this replica")
+}
+
+func TestForkedReplicasWithNoLeaderNameTheLogToRestore(t *testing.T) {
+	t.Parallel()
+	s := startSplitGroup(t)
+	s.acknowledgeTagWithCopy()
+	for index := range s.replicas {
+		s.restartReplica(index)
+	}
+	if s.advanceTime(15 * time.Second); s.findRunningLeader() >= 0 {
+		t.Fatal("a replica leads, expected none")
+	}
+	s.requireProblem(s.lagging, "this one lacks the entries of 0 of the")
+	s.requireProblem(s.leader, "restore the one that lacks the fewest")
 }
 
 func TestMajorityWithACopyKeepsItsWritesOnceItHoldsTheWitnesses(t *testing.T) {

@@ -20,6 +20,8 @@ const (
 	slowSyncMS = 100
 	// fieldSilenceTime without any controller's answer means that a replica's field link is down.
 	fieldSilenceTime = 4 * time.Second
+	// deadlockTime with a reachable majority and no leader exceeds every wait of a recovery.
+	deadlockTime = 10 * time.Second
 )
 
 // healthExchange gives every replica the condition of all.
@@ -29,6 +31,8 @@ type healthExchange struct {
 	peers  []*relaypb.Health
 	delays []peerDelay
 	sendAt time.Duration
+	// electableSince is when this replica last knew a leader, or reached no majority.
+	electableSince time.Duration
 	// settings holds the configured settings in each replica's newest message, and reachableSettings is reused by listSettings.
 	settings, reachableSettings []*statepb.Settings
 	// impairedLinks has a bit for each replica whose field link the leader has found impaired.
@@ -61,12 +65,15 @@ func (h *healthExchange) sendHealth() {
 		return
 	}
 	h.sendAt = h.now + healthInterval
+	if h.status.Leader >= 0 || !h.status.Group.HasQuorum(h.relay.getReachableMask()) {
+		h.electableSince = h.now
+	}
 	own := &relaypb.Health{
 		SyncMs: uint32(min(h.node.GetSyncTime(h.now).Milliseconds(), math.MaxInt32)), DiskFull: h.status.DiskFull, ImpairedLinks: h.impairedLinks,
 		NeedsWitnesses: h.status.NeedsWitnesses &&
 			(h.isVoteOnly(h.config.Index) || h.fieldCheck.isUnansweredFor(2*healthInterval)),
-		RecoveryObstacle: cmp.Or(h.describeRecoveryObstacle(), h.describeSecuringObstacle(), h.describeUpgrade(),
-			h.describeGroupChange()),
+		RecoveryObstacle: cmp.Or(h.describeRecoveryObstacle(h.now-h.electableSince >= deadlockTime),
+			h.describeSecuringObstacle(), h.describeUpgrade(), h.describeGroupChange()),
 		FieldSilent: h.fieldCheck.isUnansweredFor(fieldSilenceTime),
 		Reachable:   h.relay.getReachableMask(), StampMs: h.now.Milliseconds(), QuorumRoundTripMs: h.getQuorumRoundTripMS(),
 	}

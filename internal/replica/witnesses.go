@@ -96,8 +96,18 @@ func (r *Replica) pollWitnesses() {
 }
 
 // describeRecoveryObstacle returns what this replica's recovery waits for and the way out, or "".
-func (r *Replica) describeRecoveryObstacle() string {
-	switch obstacle := r.node.FindObstacle(); obstacle.Kind {
+func (r *Replica) describeRecoveryObstacle(isDeadlocked bool) string {
+	obstacle := r.node.FindObstacle()
+	if isDeadlocked && (obstacle.Kind == replication.NoObstacle || obstacle.Kind == replication.HasDiverged) {
+		return r.describeDeadlock()
+	}
+	switch obstacle.Kind {
+	case replication.KeepsLog:
+		return fmt.Sprintf("log kept: the leader lacks writes of this replica that may be acknowledged, and only %d of "+
+			"the required %d witness controllers rule that out: start the other replicas, or repair the radio; "+
+			"failing that, stop any copy of a replica's directory, and restore from an offline backup of this "+
+			"replica, since `fenmark closing resume` would discard those writes",
+			obstacle.HeardCount, obstacle.RequiredCount)
 	case replication.AwaitsIntactMajority:
 		return "log lost, and no intact majority can supply it: start every other replica, or restore from an offline backup of an intact one"
 	case replication.HasDiverged:
@@ -120,6 +130,25 @@ func (r *Replica) describeRecoveryObstacle() string {
 			"restore again, or revoke that controller and restart the replicas", r.nameWitness(obstacle.Witness))
 	}
 	return ""
+}
+
+// describeDeadlock returns the way out for a majority that elects no leader.
+func (r *Replica) describeDeadlock() string {
+	heardCount, lackedCount := 0, 0
+	for _, address := range r.supervisor.ListWitnesses() {
+		sw := r.Model().FindSwitchAt(int(address))
+		if sw == grid.None || !r.Model().HasController(sw) {
+			continue
+		}
+		if witness := r.getWitness(sw); witness.Index != 0 {
+			if heardCount++; !r.node.HoldsWitnessedEntry(witness) {
+				lackedCount++
+			}
+		}
+	}
+	return fmt.Sprintf("no leader elected: the logs may have forked, and this one lacks the entries of %d of the %d "+
+		"witness controllers heard: start every replica, and repair the radio; failing that, take an offline backup "+
+		"of each replica, keep them all, and restore the one that lacks the fewest", lackedCount, heardCount)
 }
 
 func (r *Replica) nameWitness(witness replication.Witness) string {

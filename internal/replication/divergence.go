@@ -35,6 +35,7 @@ type divergenceState struct {
 	// witnesses holds the answers that were sampled after followedAt, when this replica last led or followed a leader.
 	witnesses  map[uint32]entryID
 	followedAt time.Duration
+	keeping    keepingState
 }
 
 // checkLeaderHistory reports whether a leader's message agrees with the entries committed here.
@@ -48,6 +49,7 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, envelope *r
 		if n.hasCommittedSkipExcludedBy(skips) {
 			message.Context = nil // The answer must not prove that leader's view.
 		}
+		n.checkKeptHeartbeat(message.GetTerm(), skips, envelope.Witnesses)
 		return true
 	}
 	for _, entry := range message.GetEntries() {
@@ -59,7 +61,7 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, envelope *r
 	isContradicted := message.GetType() == raftpb.MsgApp && n.log.contradictsCommitted(end)
 	isKnown := n.isDiverged() && d.leaderTerm == message.GetTerm()
 	if !isKnown && !isContradicted && !skips.excludesEntry(n.log.getCommittedID()) && !n.log.sharesTermsWith(skips) {
-		return true
+		return !n.mustKeepLog(message.GetTerm(), skips)
 	}
 	last := n.log.skips.identify(n.log.irreplaceable)
 	if !isKnown {
@@ -79,16 +81,6 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, envelope *r
 	}
 	n.peers[from].isDivergenceDue = d.replacement == nil
 	return false
-}
-
-// mustKeepWrites reports that the leader of the replacement lacks both a secured entry and a write of this log, and has
-// secured nothing since its last skip. Its majority may include a copy of a replica's directory.
-func (n *Node) mustKeepWrites() bool {
-	skips, latest := n.divergence.replacementSkips, n.proofs.latest
-	return skips.excludesEntry(n.securing.lastSecured) &&
-		skips.excludesEntry(n.log.skips.identify(n.log.irreplaceable)) &&
-		(latest.GetTerm() != n.divergence.replacement.GetTerm() ||
-			latest.GetSecuredIndex() <= skips[len(skips)-1].LastIndex)
 }
 
 // hasCommittedSkipExcludedBy is skipList.hasSkipExcludedBy for the committed entries.
@@ -138,7 +130,7 @@ func (n *Node) sendDivergenceMessages() {
 // every entry that this replica has acknowledged and the leader has kept, so it may vote as before.
 func (n *Node) installReplacement() error {
 	d, message := &n.divergence, n.divergence.replacement
-	if message == nil || !n.disk.holdsLog() || n.mustKeepWrites() {
+	if message == nil || !n.disk.holdsLog() || n.mustKeepLog(message.GetTerm(), d.replacementSkips) {
 		return nil
 	}
 	if d.replacement = nil; !n.isDiverged() || message.GetTerm() < n.log.term {
@@ -155,7 +147,6 @@ func (n *Node) installReplacement() error {
 	}
 	n.log.appendEntries(message.GetEntries(), d.replacementSkips.findHistory)
 	n.status.ProvedAt, n.status.SecuredIndex = -1, min(n.status.SecuredIndex, n.log.commit)
-	n.securing.lastSecured = entryID{}
 	if d.isIrreplaceableLost || n.log.lacks(irreplaceable) {
 		lost := StoredPosition{irreplaceable.term, irreplaceable.index, irreplaceable.history}
 		n.disk.setAside = &lost

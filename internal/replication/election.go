@@ -140,7 +140,9 @@ func (n *Node) observeRole(role raft.StateType, leader int) {
 
 func (n *Node) observeLeaderMessage(from int) {
 	n.election.lastLeader, n.election.leaderHeardAt = from, n.now
-	n.divergence.observeParticipation(n.now)
+	if !n.isKeepingLog() { // It then holds no entry that this leader could secure.
+		n.divergence.observeParticipation(n.now)
+	}
 	n.resetElectionTimer()
 }
 

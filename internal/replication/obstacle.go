@@ -16,12 +16,15 @@ const (
 	HasDiverged
 	// IsReplaced means that a controller obeys a cluster that was restored from a backup after this one began.
 	IsReplaced
+	// KeepsLog means that the leader lacks a write of this replica, which may be secured.
+	KeepsLog
 )
 
 // Obstacle is the reason for which a recovering replica takes part in no election.
 type Obstacle struct {
 	Kind ObstacleKind
-	// HeardCount and RequiredCount belong to AwaitsWitnesses, and Witness to AwaitsEntry and IsReplaced.
+	// HeardCount and RequiredCount belong to AwaitsWitnesses and KeepsLog, and
+	// Witness to AwaitsEntry and IsReplaced.
 	HeardCount, RequiredCount int
 	Witness                   Witness
 }
@@ -34,6 +37,12 @@ func (n *Node) FindObstacle() Obstacle {
 	switch heardCount := n.countAnswers(members); {
 	case r.replacedBy != nil:
 		return Obstacle{Kind: IsReplaced, Witness: *r.replacedBy}
+	case n.isKeepingLog() && n.now-n.divergence.keeping.startedAt >= 2*WitnessWindow:
+		leader := n.describeKeptLeader()
+		return Obstacle{
+			Kind: KeepsLog, RequiredCount: GetRecoveryQuorum(len(leader.witnesses)),
+			HeardCount: countWitnesses(n.divergence.witnesses, leader.witnesses, leader.last, leader.holdsCommitted),
+		}
 	case n.isContradicted():
 		return Obstacle{Kind: HasDiverged}
 	case r.isTrusted || n.now-max(r.phaseStartedAt, n.election.leaderHeardAt) < WitnessWindow:

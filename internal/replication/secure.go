@@ -17,15 +17,10 @@ type securingState struct {
 	confirmedIndex uint64
 	// heardRound is the last round of the leader of heardTerm, which a follower echoes.
 	heardTerm, heardRound uint64
-	// lastSecured is the last entry that this replica has known as secured in this boot.
-	lastSecured entryID
 }
 
 // raiseSecuredIndex notes that the entries of this log through index are secured.
 func (n *Node) raiseSecuredIndex(index uint64) {
-	if index > n.status.SecuredIndex && index >= n.log.base.index && index <= n.log.commit {
-		n.securing.lastSecured = n.log.skips.identify(n.log.getPosition(index))
-	}
 	n.status.SecuredIndex = max(n.status.SecuredIndex, index)
 }
 

@@ -191,7 +191,7 @@ func (n *Node) encodeRaftMessage(message *raftpb.Message, envelope *replicationp
 			message.Commit = nil
 		}
 		if message.GetCommit() == 0 { // The follower has acknowledged nothing, so it may have another history.
-			envelope.Skips = n.log.skips.encodeSkips()
+			envelope.Skips, envelope.Witnesses = n.log.skips.encodeSkips(), n.listWitnesses()
 		}
 	case raftpb.MsgHeartbeatResp:
 		envelope.Receiving, n.peers[to].isSending = n.peers[to].isSending, false

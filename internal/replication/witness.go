@@ -103,6 +103,12 @@ func (n *Node) IsEntryLost(term, index, history uint64) bool {
 	return n.contradictsLog(entryID{position{term, index}, history})
 }
 
+// HoldsWitnessedEntry reports that the log has the entry that witness names, committed or not.
+func (n *Node) HoldsWitnessedEntry(witness Witness) bool {
+	id := witness.getID()
+	return !n.log.lacks(id) && !skipList(n.config.ResumedSkips).excludesEntry(id)
+}
+
 func (r *recovery) acceptsWitnesses() bool { return !r.isTrusted && r.provedFrom == never }
 
 func (n *Node) contradictsLog(witness entryID) bool {
