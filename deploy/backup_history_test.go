@@ -72,3 +72,12 @@ func TestOldDiskAfterARestoreNeitherAddsLostEventsNorLosesKeptOnes(t *testing.T)
 	f.run("fenmark admin takeover; fenmark status --wait leader --timeout 60s")
 	f.run("fenmark history --audit | tee events; ! grep lost-write events", "in-backup", "after-restore")
 }
+
+func TestBackupWithNoHistoryReplacesNoLaterOne(t *testing.T) {
+	f := startField(t)
+	f.killReplicas(2)
+	f.run("fenmark mode advisory; fenmark admin backup -o backup; rm backup.history; cp backup later")
+	f.run("rm -r machine-2/history; touch machine-2/history")
+	f.expect("fenmark admin offline-backup --dir machine-2 -o backup", 3, "keeps the earlier backup")
+	f.run("cmp backup later")
+}

@@ -102,6 +102,12 @@ func TestLostUnacknowledgedWriteStopsClosingOnce(t *testing.T) {
 	r.waitForOutput("fenmark mode", "log entries were lost")
 	r.waitForOutput("fenmark status", "set its log aside")
 	r.run("fenmark status --wait replicas --timeout 60s", "a restore of that backup would erase")
+	r.run("fenmark admin backup -o whole.backup; cp whole.backup copy.backup; cp whole.backup.history orphan.history")
+	for _, path := range []string{"whole.backup", "copy.backup", "orphan"} {
+		r.expect(fmt.Sprintf("fenmark admin offline-backup --dir machine-%d --diverged machine-%[1]d/data/diverged-* -o %s",
+			r.leader, path), 2, "choose another path")
+	}
+	r.run("cmp whole.backup copy.backup; test ! -e orphan")
 	r.run(fmt.Sprintf(`fenmark admin offline-backup --dir machine-%d --diverged machine-%[1]d/data/diverged-* -o kept.backup
 		grep -q lost kept.backup; rm -r machine-%[1]d/data/diverged-*`, r.leader))
 	if output := r.run("fenmark closing resume; fenmark status"); strings.Contains(output, "diverged") {

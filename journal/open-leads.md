@@ -57,8 +57,6 @@ None of these was reproduced, and none has a test.
 - Fault location judges a late report by the indicator mark and the equipment of its time. A late false flag can still open a lateral incident, imply a silent switch's trip or explain an outage's origin.
   Those also take `latched_flags`, `fuse_saving` and protection from the present model. A good mark or a model change that `ec8eac45` logged has no time.
 - A [lockout by hand](bugs/lockout-by-hand-is-not-held.md) in a dead time that no leader hears is not held if the recloser's record begins with a return of voltage within `reset_s`.
-- In a group of five, a follower that reaches only the leader refuses short queries, since its check of the view needs a majority directly.
-- An old leader's delayed messages, just after an election by a bare majority, could leave that majority with witnesses that it may not replace, so that it serves nothing.
 - An old disk of an adapter that is restored within one boot can continue an outdated event history.
 - A segment with no path from its own source names a neighbour's allowance, and that neighbour's own load may take the raised room first.
 

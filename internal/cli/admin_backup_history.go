@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -53,7 +54,7 @@ func saveBackup(console *Console, path string, data []byte, source history.Batch
 	stagedPath := getStagedHistoryPath(path, data)
 	gaps, historyErr := history.WriteArchive(stagedPath, source, backup.Index)
 	if historyErr != nil {
-		return saveStateOnly(path, data, historyErr)
+		return saveStateOnly(path, data, backup, historyErr)
 	}
 	printGaps(console, gaps)
 	target, lossErr := path, checkEarlierBackup(path, backup, gaps, expiredVersion)
@@ -102,10 +103,11 @@ func checkEarlierBackup(path string, next *cluster.Backup, gaps []*fenmarkv1.His
 	return nil
 }
 
-// saveStateOnly writes a backup whose history failed with historyErr. It replaces no backup that has a history.
-func saveStateOnly(path string, data []byte, historyErr error) error {
+// saveStateOnly writes data, the encoding of backup, whose history failed with historyErr. It replaces no backup that
+// has a history or later entries.
+func saveStateOnly(path string, data []byte, backup *cluster.Backup, historyErr error) error {
 	earlier, _ := os.ReadFile(path) // An absent backup has no staged history.
-	if _, err := os.Lstat(findHistoryPath(path, earlier)); err == nil {
+	if _, err := os.Lstat(findHistoryPath(path, earlier)); err == nil || checkEarlierBackup(path, backup, nil, 0) != nil {
 		historyErr = fmt.Errorf("%w\n%s keeps the earlier backup", historyErr, path)
 		path += stateOnlySuffix
 	}
@@ -113,6 +115,18 @@ func saveStateOnly(path string, data []byte, historyErr error) error {
 		return usageError("--output: %w", err)
 	}
 	return fmt.Errorf("%s can be restored, but has no history: %w", path, historyErr)
+}
+
+// saveDivergedBackup writes the backup of a log that was set aside. That log has no history, and lacks the entries
+// that followed its loss, so it replaces no other backup and adopts no history.
+func saveDivergedBackup(path string, data []byte) error {
+	earlier, err := os.ReadFile(path)
+	if _, historyErr := os.Lstat(findHistoryPath(path, earlier)); historyErr == nil ||
+		err == nil && len(earlier) > 0 && !bytes.Equal(earlier, data) {
+		return usageError("--output: %s or its history exists, and a diverged log replaces neither: "+
+			"choose another path", path)
+	}
+	return cluster.WriteSecret(path, data)
 }
 
 // removeStagedHistories deletes what interrupted backups to backupPath have left.

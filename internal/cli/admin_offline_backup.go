@@ -45,7 +45,7 @@ func (c *offlineBackupCommand) Run(_ context.Context, console *Console) error {
 	description := fmt.Sprintf("version %d, term %d, last entry at %s", snapshot.Index, snapshot.Term, lastEntryTime.Format(time.DateTime))
 	data := cluster.EncodeBackup(snapshot, directory, lastEntryTime, false, log.State.Skips...)
 	if c.Diverged != "" { // The replica's history follows the surviving log.
-		err = cluster.WriteSecret(c.Output, data)
+		err = saveDivergedBackup(c.Output, data)
 	} else {
 		err = saveBackup(console, c.Output, data, history.ReadStopped(directory.HistoryPath()), 0)
 	}

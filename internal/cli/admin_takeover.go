@@ -16,6 +16,7 @@ import (
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 const (
@@ -123,7 +124,7 @@ func (s *adminSession) fetchNewestLog(
 			fmt.Fprintf(s.console.Out, "replica %d: empty log\n", index)
 			continue
 		}
-		log, err := cluster.ParseBackup(fmt.Sprint("the log of replica ", index), data)
+		log, err := parseSurvivorLog(index, data)
 		if err != nil {
 			return nil, err
 		}
@@ -142,6 +143,20 @@ func (s *adminSession) fetchNewestLog(
 		return nil, errors.New("no takeover: no replica that answers has a log; restore a backup")
 	}
 	return newest, nil
+}
+
+// parseSurvivorLog refuses the log of a replica that could not read the state which this release would give it.
+// A replica exports its log in its own format.
+func parseSurvivorLog(index int, data []byte) (*cluster.Backup, error) {
+	log, err := cluster.ParseBackup(fmt.Sprint("the log of replica ", index), data)
+	if err != nil {
+		return nil, err
+	}
+	if format := state.PeekFormat(log.Data); format < state.Format {
+		return nil, fmt.Errorf("no takeover: replica %d runs a release of format %d, and this command writes format "+
+			"%d; upgrade that replica, and repeat the command", index, format, state.Format)
+	}
+	return log, nil
 }
 
 func (s *adminSession) downloadLog(ctx context.Context, replica *client.Replica) (data []byte, err error) {
@@ -187,14 +202,14 @@ func (s *adminSession) takeOver(ctx context.Context, survivors []int, log *clust
 	return errors.Join(s.AdoptManifest(s.Manifest), s.SaveModel(model))
 }
 
-func (s *adminSession) uploadState(ctx context.Context, replica *client.Replica, state []byte) (err error) {
+func (s *adminSession) uploadState(ctx context.Context, replica *client.Replica, data []byte) (err error) {
 	request := &fenmarkv1.StageTakeoverRequest{}
 	if request.AuthorityProof, err = s.CreateAuthorityProof(); err != nil {
 		return err
 	}
-	for chunk := range slices.Chunk(state, takeoverChunkBytes) {
-		if request.Chunk = chunk; int(request.Offset)+len(chunk) == len(state) {
-			request.Sha256 = cluster.HashState(state)
+	for chunk := range slices.Chunk(data, takeoverChunkBytes) {
+		if request.Chunk = chunk; int(request.Offset)+len(chunk) == len(data) {
+			request.Sha256 = cluster.HashState(data)
 		}
 		if _, err := replica.StageTakeover(ctx, request); err != nil {
 			return err

@@ -102,5 +102,10 @@ func (r *Replica) describeSecuringObstacle() string {
 	if !r.isSecuringOverdue() {
 		return ""
 	}
-	return "writes take effect but are not acknowledged: " + r.describeUnsecuredCause()
+	obstacle := "writes take effect but are not acknowledged: " + r.describeUnsecuredCause()
+	if policy := r.supervisor.Committed.Policy(); policy.EntriesLost && !policy.LossAccepted {
+		obstacle += "; a witness that shows a lost entry does not count until `fenmark closing resume` accepts that " +
+			"loss, so first look for a replica with the problem `log kept`"
+	}
+	return obstacle
 }

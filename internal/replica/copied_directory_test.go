@@ -109,6 +109,7 @@ func TestCopyOfARunningReplicaLosesNoAcknowledgedWrite(t *testing.T) {
 	if !s.second.hasCommittedStop() {
 		t.Error("the second majority has not stopped closing")
 	}
+	s.second.requireProblem(s.second.requireLeader(), "until `fenmark closing resume` accepts that loss")
 	s.moveToFirstGroup(s.lagging)
 	s.advanceTime(20 * time.Second)
 	if tags := s.listTags(); len(tags) != 1 || tags[0].Bus != "b2" {

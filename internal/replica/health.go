@@ -116,12 +116,20 @@ func (h *healthExchange) setImpairedLinks(mask uint32) {
 	h.impairedLinks = mask
 }
 
-// getListenerMask has a bit for each replica of getFieldMask that also hears this one.
-func (h *healthExchange) getListenerMask() (mask uint32) {
+// getHearingMask has a bit for each replica whose newest message shows that it hears this one.
+func (h *healthExchange) getHearingMask() (mask uint32) {
 	for index, peer := range h.peers {
 		mask |= (peer.GetReachable() >> h.config.Index & 1) << index
 	}
-	return mask & h.getFieldMask()
+	return mask
+}
+
+// getListenerMask has a bit for each replica of getFieldMask that also hears this one.
+func (h *healthExchange) getListenerMask() uint32 { return h.getHearingMask() & h.getFieldMask() }
+
+// getConnectedMask has a bit for this replica, and for each that it reaches in both directions.
+func (h *healthExchange) getConnectedMask() uint32 {
+	return h.getHearingMask()&h.relay.getReachableMask() | replication.BuildMask(h.config.Index)
 }
 
 // isPeerAwaitingWitnesses reports that a recovering replica gets no answer to its own polls.

@@ -32,6 +32,8 @@ type publishedView struct {
 	model *grid.Model
 	// provedAt is that of the status. servingUntil is 0 unless the replica mayServe, and passes if it stops flushing.
 	provedAt, servingUntil time.Duration
+	// needsLeadersProof means that this follower and the peers that it reaches are no majority, even with the leader.
+	needsLeadersProof bool
 }
 
 // publishView ends each change of the state under stateMutex that runs the node. After a failure, the state may
@@ -45,6 +47,9 @@ func (r *Replica) publishView(failure error) {
 	if r.mayServe() {
 		view.servingUntil = r.now + maxViewAge
 	}
+	leader := r.status.Leader
+	view.needsLeadersProof = leader >= 0 && leader != r.config.Index &&
+		!r.status.Group.HasQuorum(r.health.getConnectedMask()|replication.BuildMask(leader))
 	if failure != nil {
 		*view = publishedView{model: view.model}
 	}
@@ -87,7 +92,8 @@ func (q *QueryServer) CountRows(request *fenmarkv1.GetSwitchStatesRequest) int {
 // CanServe reports whether request is one for HandleQuery. The Replica takes the others. Any goroutine may call it.
 func (q *QueryServer) CanServe(request *fenmarkv1.GetSwitchStatesRequest) bool {
 	view := q.replica.shared.copyPublished()
-	return !view.HasOlderPeer && (request == nil || supervisor.CountSwitchRows(view.model, request) <= maxShortQueryRows)
+	return !view.HasOlderPeer && !view.needsLeadersProof &&
+		(request == nil || supervisor.CountSwitchRows(view.model, request) <= maxShortQueryRows)
 }
 
 // ConfirmView returns the reply to a peer's request, if data is one and this replica can confirm it. Any goroutine may

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -31,6 +32,14 @@ func (n *Node) isVoteOnly(replica int) bool { return n.config.VoteOnlyMask&(1<<r
 func (n *Node) isOlderCandidate(replica int) bool {
 	format := n.peers[replica].format
 	return format != 0 && format < n.config.Format && format >= n.upgrade.writtenFormat && n.mayLead(replica)
+}
+
+// isUnreadableBy reports that message may hold entries at which the learner with index replica would exit. A learner
+// cannot lead, so no deferral keeps it running until its upgrade.
+func (n *Node) isUnreadableBy(replica int, message *raftpb.Message) bool {
+	format := n.peers[replica].format
+	return format != 0 && format < n.upgrade.writtenFormat && !n.getGroup().HasMember(replica) &&
+		(message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgSnap)
 }
 
 // mayLead reports that replica is to keep its vote, and does more than vote.

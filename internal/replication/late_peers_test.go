@@ -3,6 +3,8 @@ package replication_test
 import (
 	"testing"
 	"time"
+
+	"fenmark.example/fenmark/internal/replication/memstore"
 )
 
 // The first leader of a bare majority stalls before any witness has heard of it. No witness then vouches for
@@ -25,4 +27,26 @@ func TestLatePeersEndAnElectionThatNoWitnessVouchesFor(t *testing.T) {
 			t.Fatalf("seed %d: %s", seed, failure)
 		}
 	}
+}
+
+// The floor of the restarted replica is the uncommitted end of a log that is then lost.
+func TestIntactMajorityNeedsNoWitnessesOnceTheHolderOfItsFloorReturnsEmpty(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.waitForConvergence(time.Second)
+		c.areControllersDown, c.isLogBlocked[order[0]] = true, true
+		c.proposeEntry()
+		c.runFor(10 * millisecond)
+		c.restartOnStore(order[1], c.replicas[order[1]].store)
+		c.waitUntil("a proved join", time.Second, func() bool { return !c.getStatus(order[1]).Recovering })
+		c.crashReplica(order[0])
+		if c.runFor(5 * time.Second); c.findLeader() >= 0 {
+			failf("a bare majority has a leader with no witness")
+		}
+		c.isLogBlocked[order[0]] = false
+		c.restartOnStore(order[0], memstore.New())
+		c.commitEntries(3, 3*time.Second)
+		if !c.getStatus(c.findLeader()).UnprovedElection {
+			failf("the election is proved, expected it to be unproved")
+		}
+	})
 }

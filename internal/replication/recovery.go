@@ -386,16 +386,24 @@ func (n *Node) saveReportedBounds() {
 
 // bindByLateReports asks for the reports that were missing at the join, while there is no leader. With every report,
 // a vote needs no quorum of witnesses, as if they had all come before the join. It still counts as unproved.
+// It also renews the reports that bound this replica above its own log, since that end may be lost with a disk.
 func (n *Node) bindByLateReports() {
 	r := &n.recovery
-	if r.isBoundByPeers || r.isLost || n.now-max(r.phaseStartedAt, n.election.leaderHeardAt) < recoveryTimeout ||
-		n.hasLiveLeader() {
+	if r.isBoundByPeers && !n.log.getLast().isBehind(r.reportedFloor) || r.isLost ||
+		n.now-max(r.phaseStartedAt, n.election.leaderHeardAt) < recoveryTimeout || n.hasLiveLeader() {
 		return
 	}
-	if n.sendProbes(); n.hasEveryReport() {
+	if n.sendProbes(); !n.hasEveryReport() {
+		return
+	}
+	if _, longest, _ := n.summarizeReports(); !r.isBoundByPeers || longest.isBehind(r.reportedFloor) {
 		n.counters["bound_by_late_reports"]++
-		r.isBoundByPeers = true
+		earlierCommits := r.reportedCommits
+		if !r.isBoundByPeers {
+			earlierCommits = nil
+		}
 		n.saveReportedBounds()
+		r.isBoundByPeers, r.reportedCommits = true, append(r.reportedCommits, earlierCommits...)
 	}
 }
 
@@ -425,7 +433,8 @@ func (n *Node) handleUnreachableFloor() {
 	}
 	n.openWitnessWindow()
 	n.sendProbes() // A replica that is merely cut off must not skip terms, which would depose the leader.
-	if r.witnessPhase != witnessesCollected || n.isElectionRunning() ||
+	isUnwitnessed := r.isBoundByPeers && r.reportedFloor.isBehind(r.floor) && n.now >= r.witnessDeadline
+	if r.witnessPhase != witnessesCollected && !isUnwitnessed || n.isElectionRunning() ||
 		!n.getReportedGroup().HasQuorum(n.selectVotingPeers()|n.getOwnMask()) {
 		return
 	}

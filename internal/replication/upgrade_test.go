@@ -97,3 +97,22 @@ func TestOldReplicaThatReturnsAfterTheNewFormatIsWrittenNeverLeads(t *testing.T)
 		c.awaitLeaderOfFormat(newFormat, 2*time.Second)
 	})
 }
+
+func TestOldLearnerGetsNoEntryOfTheNewFormat(t *testing.T) {
+	runUpgradeStory(t, 3, func(c *cluster, order []int) {
+		const learner = 3
+		c.addLearners(1)
+		c.restartWithFormat(learner, oldFormat)
+		c.restartWithFormat(order[1], newFormat)
+		c.restartWithFormat(order[2], newFormat)
+		c.crashReplica(order[0])
+		lastOldIndex := c.getCommittedBefore(c.now + 1)
+		c.awaitLeaderOfFormat(newFormat, time.Second)
+		c.commitEntries(50, 2*time.Second) // The leader compacts its log.
+		c.runFor(2 * time.Second)
+		if applied := c.getStatus(learner).Applied; applied > lastOldIndex+1 { // A leader's first entry is empty.
+			failf("the learner has applied index %d, expected at most %d", applied, lastOldIndex+1)
+		}
+		c.restartWithFormat(learner, newFormat)
+	})
+}

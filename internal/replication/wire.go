@@ -167,7 +167,7 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 func (n *Node) deliverRaftMessage(message *raftpb.Message) {
 	if to := toReplica(message.GetTo()); to == n.config.Index {
 		_ = n.raft.Step(message) // Raft accepts its own messages.
-	} else if n.isAdmitted(to) {
+	} else if n.isAdmitted(to) && !n.isUnreadableBy(to, message) {
 		remainder := n.splitRepeatedProbe(message)
 		n.outbox = append(n.outbox, n.encodeRaftMessage(message, &replicationpb.Envelope{}))
 		if remainder != nil {
