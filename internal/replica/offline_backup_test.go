@@ -81,13 +81,25 @@ func TestOfflineBackupDatesALossFromItsLastCommittedEntry(t *testing.T) {
 		log.Entries = append(log.Entries, entry)
 	}
 	log.State.Commit = before.Index + 1
-	backup, _, err := replica.ReplayLog(g.initial, log)
+	committed := log
+	committed.Entries = log.Entries[:len(log.Entries)-1]
+	snapshot, _, err := replica.ReplayLog(g.initial, committed)
 	g.check(err)
-	backup.Data, err = supervisor.PrepareRestore(backup.Data, 0, time.Unix(0, 0))
+	unmarked, err := state.Decode(snapshot.Data)
 	g.check(err)
-	restored, err := state.Decode(backup.Data)
+	unmarked.Segments[0].LostTestAfterMs = 0
+	snapshot.Data, err = unmarked.MarshalVT()
 	g.check(err)
-	if actual := restored.Segments[0].LostTestAfterMs; actual != last.LogTimeMs+1000 {
-		t.Errorf("lost_test_after_ms is %d, expected %d", actual, last.LogTimeMs+1000)
+	exported := replication.Contents{Snapshot: snapshot, Entries: log.Entries[len(log.Entries)-1:]}
+	for name, contents := range map[string]replication.Contents{"stored": log, "exported": exported} {
+		backup, _, err := replica.ReplayLog(g.initial, contents)
+		g.check(err)
+		backup.Data, err = supervisor.PrepareRestore(backup.Data, 0, time.Unix(0, 0))
+		g.check(err)
+		restored, err := state.Decode(backup.Data)
+		g.check(err)
+		if actual := restored.Segments[0].LostTestAfterMs; actual != last.LogTimeMs+1000 {
+			t.Errorf("%s log: lost_test_after_ms is %d, expected %d", name, actual, last.LogTimeMs+1000)
+		}
 	}
 }

@@ -45,7 +45,7 @@ type replayMachine struct {
 	supervisor *supervisor.Supervisor
 	observer   Observer // may be nil
 	failure    error    // the first error of Apply or Snapshot
-	// committedMS is the log time of the last entry up to commitIndex, or 0.
+	// committedMS is the log time of the snapshot, or of the last entry up to commitIndex.
 	commitIndex, committedMS uint64
 }
 
@@ -73,7 +73,7 @@ func (m *replayMachine) Snapshot() []byte {
 
 func (m *replayMachine) Restore(index uint64, data []byte) error {
 	err := m.supervisor.Restore(0, index, data)
-	if err == nil && index <= m.commitIndex {
+	if err == nil { // A snapshot is committed, and the log of a takeover has no other commit index.
 		m.committedMS = m.supervisor.Committed.GetEntryTimeMS()
 	}
 	if err == nil && m.observer != nil {
