@@ -18,6 +18,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 	"fenmark.example/fenmark/internal/util/memory"
+	"fenmark.example/fenmark/internal/util/planted"
 	"fenmark.example/fenmark/internal/util/workers"
 )
 
@@ -217,6 +218,9 @@ func (m *Manager) startContact(sw grid.SwitchIndex) {
 		}
 	case m.Draft.GetUnresolvedCommand(sw) != nil:
 		m.markDue(sw)
+	}
+	if record.Silent && !planted.IsActive(planted.SilenceForgotten) {
+		m.inheritSilence(sw)
 	}
 }
 

@@ -107,6 +107,15 @@ func (m *Manager) setSilent(sw grid.SwitchIndex, isSilent bool) {
 	}
 }
 
+// inheritSilence starts the controller of sw as silent, and has it polled in the first sweep. Its last status would
+// otherwise count as that of a sensor in contact, until the silence timeout has passed again.
+func (m *Manager) inheritSilence(sw grid.SwitchIndex) {
+	c := m.getContact(sw)
+	c.isSilent, m.isSilent[sw], c.silentSince = true, true, m.now-1 // The silence has not changed in this step.
+	m.getCollector(sw).silentCount++
+	m.setOverdueTime(sw, m.now)
+}
+
 // observeCollectorAnswer detects a collector that works again, and gives all of its controllers a new
 // timeout. Otherwise the first to answer would be planned around the others, which answer moments later.
 func (m *Manager) observeCollectorAnswer(sw grid.SwitchIndex) {

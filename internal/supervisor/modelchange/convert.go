@@ -174,7 +174,7 @@ func (c *conversion) removeController(device *grid.Switch, record *statepb.Switc
 		c.addNote("the position of switch %q is in doubt, and now counts as its normal one; mark it if that is wrong", device.ID)
 	}
 	record.Cabinet, record.Sequence, record.Boot, record.FromLossOffset, record.ToLossOffset = 0, 0, 0, 0, 0
-	record.ClosedByOrder = false
+	record.ClosedByOrder, record.Silent = false, false
 	record.Unverified, record.UnverifiedUntilMs, record.WitnessInDoubt, record.Local, record.Stuck, record.DiskFailed = false, 0, false, false, false, false
 }
 

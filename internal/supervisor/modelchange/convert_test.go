@@ -342,7 +342,7 @@ func TestDifferencesNameFields(t *testing.T) {
 // A new field that holds an index must be converted, and one of Segment must be merged.
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
-		&statepb.Entry{}: 25, &statepb.Switch{}: 40, &statepb.Command{}: 19, &statepb.Segment{}: 40, &statepb.Feeder{}: 11,
+		&statepb.Entry{}: 25, &statepb.Switch{}: 41, &statepb.Command{}: 19, &statepb.Segment{}: 40, &statepb.Feeder{}: 11,
 		&statepb.Plan{}: 17, &statepb.Step{}: 11, &statepb.Tag{}: 11, &statepb.FailedTest{}: 12, &statepb.Policy{}: 35,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.

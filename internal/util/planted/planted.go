@@ -20,4 +20,5 @@ const (
 	GapIgnored       Bug = "gap-ignored"
 	StaleRead        Bug = "stale-read"
 	AckBeforeSecured Bug = "ack-before-secured"
+	SilenceForgotten Bug = "silence-forgotten"
 )

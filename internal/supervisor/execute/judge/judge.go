@@ -162,10 +162,22 @@ func (j *Judge) noteChangeAfter(sw grid.SwitchIndex, changedAfter time.Duration)
 
 // NoteStatus follows a status of sw that has changed something, or the start of its silence.
 func (j *Judge) NoteStatus(sw grid.SwitchIndex) {
+	if j.Draft.Switch(sw).Silent || len(j.readers.Get(sw)) > 0 ||
+		slices.ContainsFunc(j.Model.Switches[sw].Segments[:], j.Draft.IsDead) {
+		j.recordSilence(sw)
+	}
 	if j.Contacts.GetSilentSince(sw) == j.Now && !j.Contacts.IsSilent(sw) {
 		j.NoteChange(sw)
 	} else {
 		j.noteInput(sw)
+	}
+}
+
+// recordSilence logs whether the controller of sw is silent. It is only for the switches around an outage, so that a
+// radio failure in a healthy area logs nothing.
+func (j *Judge) recordSilence(sw grid.SwitchIndex) {
+	if isSilent := j.Contacts.IsSilent(sw) && j.Model.Switches[sw].Remote; isSilent != j.Draft.Switch(sw).Silent {
+		j.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Silent = isSilent })
 	}
 }
 
@@ -291,6 +303,11 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 	if j.awaitsNewRecord(x) {
 		j.timers.Schedule(x.segment, j.Now+term.StepInterval)
 		return false
+	}
+	for _, sw := range x.inputs {
+		if j.Contacts.IsSilent(sw) {
+			j.recordSilence(sw)
+		}
 	}
 	logged := *j.Draft.Segment(x.segment)
 	w := j.watches.GetPointer(x.segment)

@@ -245,6 +245,7 @@ func (o *Observer) resolveUnansweredTests(sw grid.SwitchIndex, status *fieldlink
 	for _, test := range o.listTestsBy(sw) {
 		switch _, isResolved := GetResult(test.Command, status); {
 		case !isResolved || !test.Assumed:
+		case test.Epoch == 0 && o.Contacts.MayBeSilent(sw): // No command dates a shot, so status may precede it.
 		case !o.mayLackTestEvent(sw, test.Command):
 			o.removeTest(test)
 		case o.ToLocalTime(test.SettledMs) > o.Now+time.Millisecond:

@@ -774,6 +774,8 @@ type Switch struct {
 	SightingDroppedMs uint64 `protobuf:"varint,63,opt,name=sighting_dropped_ms,json=sightingDroppedMs,proto3" json:"sightingDroppedMs,omitempty"`
 	// Unless 0, the switch was closed from this log time until the first event of its record, which a new cabinet began.
 	ClosedSinceMs uint64 `protobuf:"varint,150,opt,name=closed_since_ms,json=closedSinceMs,proto3" json:"closedSinceMs,omitempty"`
+	// Its controller is silent, and a verdict may rest on that. A new leader keeps it silent until it answers.
+	Silent bool `protobuf:"varint,32,opt,name=silent,proto3" json:"silent,omitempty"`
 	// The controller's latest boot.
 	Boot uint32 `protobuf:"fixed32,30,opt,name=boot,proto3" json:"boot,omitempty"`
 	// The controller restarted, perhaps on an empty or old disk, before the witnesses
@@ -984,6 +986,13 @@ func (x *Switch) GetClosedSinceMs() uint64 {
 		return x.ClosedSinceMs
 	}
 	return 0
+}
+
+func (x *Switch) GetSilent() bool {
+	if x != nil {
+		return x.Silent
+	}
+	return false
 }
 
 func (x *Switch) GetBoot() uint32 {
@@ -4384,6 +4393,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.ToLossOffset = m.ToLossOffset
 	r.SightingDroppedMs = m.SightingDroppedMs
 	r.ClosedSinceMs = m.ClosedSinceMs
+	r.Silent = m.Silent
 	r.Boot = m.Boot
 	r.WitnessInDoubt = m.WitnessInDoubt
 	r.ExaminedSequence = m.ExaminedSequence
@@ -5903,6 +5913,13 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.Silent {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Silent)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.WitnessInDoubt {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.WitnessInDoubt)
@@ -9500,6 +9517,7 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.ClosedByOrder)
 	n += protobuf_go_lite.SizeFixed32NonZero(2, m.Boot)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.WitnessInDoubt)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.Silent)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.MayHaveTripped)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.TripZone)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.TripBeforeMs)
@@ -11115,6 +11133,16 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.WitnessInDoubt = bool(v)
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Silent", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Silent = bool(v)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveTripped", wireType)
