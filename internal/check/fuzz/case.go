@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/check/successor"
 	"fenmark.example/fenmark/internal/check/truth"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
@@ -81,6 +82,10 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 func (c *Case) runOnce(ctx context.Context) (*Outcome, error) {
 	monitor, options := &overloadMonitor{Monitor: truth.NewMonitor(c.Model)}, c.Options
 	options.ReplayMonitor, options.ChecksWakes, options.RecordsLog = monitor, true, true
+	successors := successor.NewMonitor(options.Seed)
+	if options.ChecksSuccessors {
+		options.LeaderMonitor = successors
+	}
 	sensed := newSensingLog()
 	options.Monitor, options.ReadingMonitor = monitor, readingMonitors{sensed, monitor.Monitor}
 	result, err := virtual.Run(ctx, c.Model, c.Scenario, options)
@@ -93,6 +98,12 @@ func (c *Case) runOnce(ctx context.Context) (*Outcome, error) {
 	}
 	if count := result.Counters["replica."+term.CounterRefusedLowerings]; count > 0 {
 		failures = append(failures, &Failure{KindUnprovedLowering, fmt.Sprintf("%d verdicts were lowered with no proof", count)})
+	}
+	if options.ChecksSuccessors {
+		result.Counters["simulation.successors"] = successors.ComparisonCount
+	}
+	if successors.Err != nil {
+		failures = append(failures, &Failure{KindUnloggedState, successors.Err.Error()})
 	}
 	if result.MissedWake != nil {
 		failures = append(failures, &Failure{KindMissedWake, result.MissedWake.Error()})

@@ -88,9 +88,11 @@ var features = []feature{
 	{name: "unseen-rollback", probability: 0.08, changeScenario: (*drawer).drawUnseenRollback},
 	{name: "clocks", probability: 0.25, changeScenario: (*drawer).drawClockSkew},
 	{name: "perturb", probability: 0.6, singleFaultProbability: 0.3, changeScenario: func(d *drawer) { d.options.Perturb = true }},
-	{name: "manual-breakers", changeNetwork: (*drawer).removeBreakerControllers}, // Only Search.Required draws it.
-	{name: "small-thresholds", changeScenario: (*drawer).drawThresholds},         // Only Search.Required draws it.
-	{name: "long-repairs", changeScenario: (*drawer).drawLongRepairs},            // Only Search.Required draws it.
+	// Only Search.Required draws the following ones.
+	{name: "manual-breakers", changeNetwork: (*drawer).removeBreakerControllers},
+	{name: "small-thresholds", changeScenario: (*drawer).drawThresholds},
+	{name: "long-repairs", changeScenario: (*drawer).drawLongRepairs},
+	{name: "successors", changeScenario: func(d *drawer) { d.options.ChecksSuccessors = true }},
 }
 
 // ListFeatures returns the names that Draw can exclude.

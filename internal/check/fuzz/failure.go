@@ -23,6 +23,8 @@ const (
 	KindUnprovedLowering = "unproved_lowering"
 	// KindMissedWake: at the quiet end, planning an area that nothing has woken changes the log.
 	KindMissedWake = "missed_wake"
+	// KindUnloggedState: a leader that resumed from a snapshot, with the same statuses, drew another conclusion.
+	KindUnloggedState = "unlogged_state"
 	// KindLostWrite: a leader lacked an acknowledged write.
 	KindLostWrite = "lost_write"
 	KindRunFailed = "run_failed"

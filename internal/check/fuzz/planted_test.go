@@ -52,3 +52,25 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		})
 	}
 }
+
+func TestForgottenSilenceIsCaughtBySuccessors(t *testing.T) {
+	defer planted.Activate("")
+	search := Search{
+		FirstSeed: 1, SeedCount: plantedSeedCount, Workers: runtime.GOMAXPROCS(0), MaxFailures: 1,
+		Required: []string{"successors", "radio-outages"},
+	}
+	for search.FirstSeed <= plantedSeedCount {
+		planted.Activate(planted.SilenceForgotten)
+		report := runSearch(t, search)
+		planted.Activate("")
+		for _, failed := range report.Failures {
+			single := Search{FirstSeed: failed.Seed, SeedCount: 1, Workers: 1, Required: search.Required}
+			if failed.Kind == KindUnloggedState && len(runSearch(t, single).Failures) == 0 {
+				t.Logf("caught by seed %d: %s", failed.Seed, failed.Message)
+				return
+			}
+		}
+		search.FirstSeed += report.SeedCount
+	}
+	t.Errorf("not caught within %d seeds", plantedSeedCount)
+}

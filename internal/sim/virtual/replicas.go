@@ -184,6 +184,9 @@ func (s *simulation) flushReplica(node *replicaNode) {
 		if s.ledger.checkLeader(leader); s.Monitor != nil {
 			s.Monitor.ObserveLeader(s.now-s.timeZero, leader.GetTerm())
 		}
+		if s.LeaderMonitor != nil {
+			s.LeaderMonitor.ObserveStep(s.now-s.timeZero, leader)
+		}
 	}
 	node.flushAt = max(node.clock.convertToGlobal(node.core.NextDeadline()), s.now+s.BatchWindow)
 	if node.flushAt > s.now {

@@ -24,6 +24,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/sim/radio"
 	"fenmark.example/fenmark/internal/sim/schedule"
+	"fenmark.example/fenmark/internal/supervisor/execute"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/util/workers"
@@ -65,8 +66,12 @@ type Options struct {
 	LogDatagrams bool
 	// ChecksWakes has the last leader plan its idle areas once the results have been collected.
 	ChecksWakes bool
+	// ChecksSuccessors changes nothing in Run. A fuzz case with it sets the LeaderMonitor that compares new leaders.
+	ChecksSuccessors bool
 	// Monitor may be nil.
 	Monitor Monitor
+	// LeaderMonitor may be nil.
+	LeaderMonitor LeaderMonitor
 	// ReadingMonitor may be nil.
 	ReadingMonitor ReadingMonitor
 	// ReplayMonitor may be nil.
@@ -88,6 +93,11 @@ type Monitor interface {
 	ObserveRecord(trace.Record)
 	// ObserveLeader follows each step of the latest leader from time 0 on.
 	ObserveLeader(now time.Duration, leader *term.Term)
+}
+
+// LeaderMonitor follows each step of the latest leader from time 0 on, and changes nothing in it.
+type LeaderMonitor interface {
+	ObserveStep(now time.Duration, leader *execute.Leader)
 }
 
 // ReadingMonitor follows each reading of the plant. The times of those before time 0 have no meaning. An event's own
