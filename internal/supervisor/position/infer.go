@@ -157,7 +157,29 @@ func mayHaveReturned(l *timeline.Timeline, t timeline.Terminal) bool {
 		return true // The switch may have sensed the voltage before its own move.
 	}
 	s, nextSupply := l.GetSegment(t.GetNearSegment()), t.GetLastPhase()|1+1
-	return s.Phase == timeline.Unmeasured || l.MayHaveClosedSince(t.Switch, l.DatePhase(s, nextSupply))
+	return s.Phase == timeline.Unmeasured || l.MayHaveClosedSince(t.Switch, l.DatePhase(s, nextSupply)) ||
+		hasOnlyNewSensors(l, t)
+}
+
+// hasOnlyNewSensors reports that each other record of the segment of t is that of a cabinet which may have started
+// after the release of the command of t. Such a cabinet takes the number of the logged outage, whatever it has missed.
+func hasOnlyNewSensors(l *timeline.Timeline, t timeline.Terminal) (hasNewSensor bool) {
+	if l.IsSource(t.GetNearSegment()) {
+		return false
+	}
+	releasedAt := timeline.NewLogInstant(t.Command.ReleasedAt)
+	for _, other := range l.GetSegment(t.GetNearSegment()).Terminals {
+		if other.Switch == t.Switch || len(other.Events) == 0 ||
+			other.IsSilent && !l.IsCompleteBeyond(other.Switch, releasedAt) {
+			continue
+		}
+		if other.Events[0].Sequence != 0 || other.GetPhase(0) < t.GetLastPhase() ||
+			l.IsBefore(l.DateEvent(other.Switch, 0), releasedAt) {
+			return false
+		}
+		hasNewSensor = true
+	}
+	return hasNewSensor
 }
 
 // checkSupply reports whether the side of t, which no other switch is known to supply, has been measured live after

@@ -41,6 +41,19 @@ func TestInfer(t *testing.T) {
 		"a close that energized nothing": {
 			func(s *timelinetest.Story) { cutOffC(s); releaseClose(s, "c-d", "c") }, "c-d", position.Open,
 		},
+		"a brief supply that only replaced cabinets sensed": {func(s *timelinetest.Story) {
+			cutOffC(s)
+			releaseClose(s, "c-d", "c")
+			s.Move("c-d", true, switchio.CauseCommand)
+			s.Trip("c")
+			s.Wait(5 * time.Second)
+			s.ReplaceCabinets("b-c", "c-e")
+			for _, id := range []string{"b-c", "c-e"} { // The leader gives them the number of the logged outage.
+				side := s.Model.Switches[s.Model.SwitchByID[id]].SideOf(s.GetSegment("c"))
+				s.GetRecord(id).Events[0].LossCounts[side]--
+				s.GetRecord(id).Events[0].Sequence = 0
+			}
+		}, "c-d", position.Unknown},
 		"a close that is the only supply": {func(s *timelinetest.Story) {
 			cutOffC(s)
 			releaseClose(s, "c-d", "c")
