@@ -301,7 +301,7 @@ func (x Examiner) hasNoTripUpstream(t timeline.Terminal, index int, isNearestOnl
 		}
 		return !l.IsRecordedAround(s, moment)
 	}
-	if t.HasBadIndicator || mayHaveTripped(t.Switch) {
+	if !l.HadUsableIndicator(t.Switch, moment) || mayHaveTripped(t.Switch) {
 		return false
 	}
 	if isNearestOnly && t.Device.IsProtective() {
@@ -358,7 +358,8 @@ func (x Examiner) hasIndicated(t timeline.Terminal, c current) bool {
 // its present outage, and that a person or a command began that outage. The current may then have been cleared further
 // out.
 func (x Examiner) isPassageAtOpen(t timeline.Terminal, index int) bool {
-	if t.HasBadIndicator || !timeline.IsDeadPhase(t.GetLastPhase()) {
+	if !x.timeline.HadUsableIndicator(t.Switch, x.timeline.DateEvent(t.Switch, index)) ||
+		!timeline.IsDeadPhase(t.GetLastPhase()) {
 		return false
 	}
 	lost := t.FindPhaseStart(t.GetLastPhase())

@@ -110,3 +110,16 @@ func TestWorkGrowsInProportionToTheOutage(t *testing.T) {
 		t.Errorf("the work is %d for 200 segments and %d for 20, expected at most 11 times as much", large, small)
 	}
 }
+
+func TestLateFlagOfAnIndicatorThatWasMarkedBadExplainsNoOutage(t *testing.T) {
+	s := timelinetest.New(t, 1, "s-a:breaker", "a-b:recloser", "b-c:fuse", "c-d", "d-e")
+	s.Model.Switches[s.Model.SwitchByID["c-d"]].LatchedFlags = true // Its adapter adds a sag to every loss.
+	s.Move("b-c", false, switchio.CauseManual)
+	record := s.GetRecord("c-d")
+	record.Events[1].Passage, record.Events[1].HasSag = switchio.Forward, true
+	s.Wait(5 * time.Second)
+	record.IndicatorUnusableUntil = s.Now
+	if actual := newFinder(s).GetOrigin(s.GetSegment("c")); actual == origin.Trip {
+		t.Errorf("the origin is %d, expected no trip", actual)
+	}
+}

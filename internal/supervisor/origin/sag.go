@@ -102,7 +102,8 @@ func (b *border) hasUndatedTrip() bool {
 func (f *Finder) listUncontrolledChains(m *member, p *part) (chains []supplyChain) {
 	isUncontrolled := func(b *border) bool { return !b.Device.Remote }
 	if !p.hasUncontrolledBorder || containsBorder(p.members, func(b *border) bool {
-		return b.HasTripped || b.hasCutSupply || !b.HasBadIndicator && b.EntryCount+b.ExitCount > 0
+		return b.HasTripped || b.hasCutSupply ||
+			b.EntryCount+b.ExitCount > 0 && f.HadUsableIndicator(b.Switch, m.outage.moment)
 	}) {
 		return nil
 	}

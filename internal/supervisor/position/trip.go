@@ -36,7 +36,8 @@ func hasOnlyTrip(l *timeline.Timeline, s *timeline.Switch) bool {
 // isLiveEntry reports fault current into the segment of t, in an event after which t stayed closed and live for as
 // long as it takes to sense a loss.
 func isLiveEntry(l *timeline.Timeline, t timeline.Terminal, index int) bool {
-	return t.IsEntry(index) && !t.HasBadIndicator && l.HasOutlastedEvent(t, index)
+	return t.IsEntry(index) && l.HadUsableIndicator(t.Switch, l.DateEvent(t.Switch, index)) &&
+		l.HasOutlastedEvent(t, index)
 }
 
 // isOnlyProtection reports that the switch of supply, and no other, can have cleared the current through entry.
