@@ -24,7 +24,7 @@ Each pair was played with instant sensors, and the counts of each switch's sense
 | --- | --- |
 | `open-of-unmarked-backfeed-is-not-held` | The same counts as for a later loss of that source, until the first command. `TestOtherHistoriesGiveTheSameReadings` shows that. Only the measured currents may differ, and the leader keeps none from before a loss. |
 | `located-fault-tested-after-unmarked-close` | The same, but that the closed tie of the far segment senses no sag in the loop. A switch in a loop may sense none, so that was not used. |
-| `two-faults-in-loop-share-one-entry` | **They differ, so the first table is wrong for this case.** The current also passes two breakers that do not trip, and a breaker never fails. That shows a second fault nearer to the source, in any of the zones between. Each of those [now needs a line test](bugs/two-faults-in-loop-share-one-entry.md). |
+| `two-faults-in-loop-share-one-entry` | **They differ, so the first table is wrong for this case.** The current also passes two breakers that do not trip, and a breaker never fails. That shows a second fault nearer to the source, in any of the zones between. Each of those [now needs a repair report](bugs/two-faults-in-loop-share-one-entry.md). |
 
 For `paused-leader-tests-located-fault`, the wait that a silent boundary gets was also given to the reason `outer_flags_only`. That lowered the failures from 6 to 2 in 150 runs, and was dropped again, since no timeout rules out a lossy link.
 

@@ -53,6 +53,8 @@ const (
 	SwitchSilent
 	// EntryBesideSilence: fault current entered, and only a silent switch or a new cabinet could have let it leave.
 	EntryBesideSilence
+	// EntryMasked: the zone lies on the way to a second fault, and the fault of the loss's own trip lies on that way.
+	EntryMasked
 	// ReportMissing: a switch has not reported a loss, or its report cannot be matched with the others yet.
 	ReportMissing
 	// OutageUnreported: no switch has reported the present outage.
@@ -66,7 +68,7 @@ func (r Reason) String() string {
 	return [...]string{
 		"none", "unseen_trip", "contradiction", "outer_flags_only", "entries_uncounted", "flag_latched",
 		"indicator_missing", "inner_trip", "losses_differ", "history_missing", "switch_silent", "entry_beside_silence",
-		"report_missing", "outage_unreported", "entry_left_over",
+		"entry_masked", "report_missing", "outage_unreported", "entry_left_over",
 	}[r]
 }
 

@@ -101,7 +101,7 @@ func (r *reference) traceExitsToSource(terminals []Terminal, isBoundary bool) (r
 		case !isBoundary && own.gap == ReportMissing, mayHaveLeft && t.IsProtective && !own.isFinal && !t.IsSilent:
 			reason, r.awaitsReport = ReportMissing, true
 		case own.hasExit && t.IsAtSource:
-			reason = max(reason, EntriesUncounted)
+			reason = max(reason, EntryMasked)
 		case mayHaveLeft:
 			if far := r.crossSwitch(t, &own); far != nil {
 				reason = max(reason, far.traceExitsToSource(t.ListBeyond(), false))

@@ -353,7 +353,7 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 		}
 	case reason == evidence.EntryLeftOver:
 		result.verdict = faulted
-	case reason == evidence.EntryBesideSilence:
+	case reason == evidence.EntryBesideSilence || reason == evidence.EntryMasked:
 		result.verdict, result.awaited = inZone, nil
 	case reason.GetVerdict() == evidence.Incomplete && len(result.awaited) > 0:
 		result.verdict = pending
