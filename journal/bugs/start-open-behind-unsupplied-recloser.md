@@ -11,8 +11,10 @@ No current passes the opening switch, but the rule for a first dead time has no 
 
 In seed 5800070 the recloser was silent, and a tie that was closed with no mark supplied it.
 
-**Fix.** `mayDeadRecloserHideTrip` holds the open of a dead `start` switch until each closed recloser of its dead section has reported the loss in full, and polls it. A silent one holds it for one sequence, but only if fault current began the outage and no switch has reported its trip.
+**Fix.** `mayDeadRecloserHideTrip` holds the open of a dead `start` switch until each closed recloser of its dead section has reported the loss in full, and polls it. A silent one holds it for one sequence, but only if fault current began the outage and no reported trip ended the last supply. It counts with a live far side too, since a tie may supply it.
 
 **Cost.** One round trip, where the open follows the trip at once. None of 600 ordinary seeds gained a late isolation. The wait is not in `FindAwaitedLockout`, which would delay every other move too.
 
-**Test.** The cases `start-open-behind-unsupplied-recloser` and `start-open-after-trip-and-source-loss`, which failed in 2 and 4 of 11 runs, and `start-open-beside-silent-backfed-recloser`.
+**Test.** The cases `start-open-behind-unsupplied-recloser` and `start-open-after-trip-and-source-loss`, which failed in 2 and 4 of 11 runs, and `start-open-beside-silent-backfed-recloser`, which failed in 13 of 13. In it, a crew closes a tie onto the fault after the breaker's lockout.
+
+**Open.** In `grant-opens-beside-backfed-recloser`, the switch's own grant begins that open, in 2 of 21 runs. That is the known issue `voltage-returns-during-grant-open`.

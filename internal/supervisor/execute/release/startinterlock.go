@@ -79,32 +79,50 @@ func (r *Releaser) CheckOpen(sw grid.SwitchIndex) error {
 
 // mayDeadRecloserHideTrip reports that sw, a dead start sectionalizer, is joined to a recloser whose record ends before
 // it could have sensed a trip. That recloser may be in a dead time, with a supply that the log lacks or that returns
-// before the shot. It polls each such recloser. A silent one counts only while no reported trip explains the loss.
+// before the shot. It polls each such recloser. A silent one counts unless a reported trip ended the last supply.
 func (r *Releaser) mayDeadRecloserHideTrip(sw grid.SwitchIndex) (mayHide bool) {
 	if !r.HasReclosing() || !blocking.IsStartSectionalizer(&r.Model.Switches[sw]) || !r.IsDeadSwitch(sw) {
 		return false
 	}
 	near := r.Model.Switches[sw].Segments[grid.From]
 	var silentSequenceTime time.Duration
+	isLastSupplyKnown := false
 	r.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
-		if !r.Draft.IsClosed(other) || !r.Draft.IsDead(far) || r.Draft.Laterals.Contains(far) {
+		isLastSupplyKnown = isLastSupplyKnown || r.mayHaveGivenLastSupply(other, far)
+		if !r.Draft.IsClosed(other) || r.Draft.Laterals.Contains(far) {
 			return false
 		}
 		switch device := &r.Model.Switches[other]; {
 		case !device.HasReclosing() || r.Draft.Switch(other).RecloseBlock.GetConfirmed() || r.hasReportedLossInFull(other):
 		case r.Contacts.IsSilent(other):
 			silentSequenceTime = max(silentSequenceTime, r.Settings.GetSequenceTime(device))
-		default:
+		case r.Draft.IsDead(far): // CheckOpen awaits a recloser that has a supply and answers.
 			mayHide = true
 			r.Contacts.RequestStatus(other, 0, true)
 		}
-		return true
+		return r.Draft.IsDead(far)
 	}, near)
 	if mayHide || silentSequenceTime == 0 || r.GetTimeSinceSupply(near) >= silentSequenceTime {
 		return mayHide
 	}
 	finder := origin.NewFinder(r.NewEstimate().Timeline, func(grid.SegmentIndex) time.Duration { return 0 })
-	return finder.GetOrigin(near) == origin.Trip && !finder.HasReportedTrip(near)
+	return finder.GetOrigin(near) == origin.Trip && (!isLastSupplyKnown || !finder.HasReportedTrip(near))
+}
+
+// mayHaveGivenLastSupply reports that sw is open, and was closed when it last sensed a rise of voltage on the side
+// opposite to far. A record with no such rise counts too.
+func (r *Releaser) mayHaveGivenLastSupply(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+	device := &r.Model.Switches[sw]
+	if !device.Remote || !device.IsProtective() || r.Draft.IsClosed(sw) {
+		return false
+	}
+	events, side := r.Draft.Observation(sw).Events, 1-device.SideOf(far)
+	for index := len(events) - 1; index > 0; index-- {
+		if events[index].Live[side] && !events[index-1].Live[side] {
+			return events[index].Closed
+		}
+	}
+	return true
 }
 
 // hasReportedLossInFull reports that the log holds all that sw, between two dead segments, has sensed with their loss.
