@@ -30,4 +30,5 @@ For `paused-leader-tests-located-fault`, the wait that a silent boundary gets wa
 
 A third attempt with that wait left 2 of 101 runs failing. In seed 50, the report arrives 11 ms after the wait has ended.
 
-`TestOtherHistoriesGiveTheSameReadings` also plays the other histories of `two-faults-in-loop-share-one-entry`, `early-open-mark-of-fuse-clears-fault`, `paused-leader-tests-located-fault` and `lost-majority-repeats-failed-test`, so those count as limits.
+`TestOtherHistoriesGiveTheSameReadings` also plays the other histories of `two-faults-in-loop-share-one-entry`, `early-open-mark-of-fuse-clears-fault`, `paused-leader-tests-located-fault` and `lost-majority-repeats-failed-test`.
+The second and the fourth count as limits. The first and the third stay known issues, since a review found that a better rule or a longer wait can still improve them.

@@ -44,19 +44,33 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. The cause is not known. One run also kept two blocks over 10 s after an election on old disks.
 - In one start at 25,000 feeders, with an unproved first election and a hung replica, four controllers stayed silent for up to 96 s, so the cluster did not become ready.
 - At `42aafbcb`, `grid-return` at 25,000 feeders shows 797 plans as applied late, and `hurricane-full` 33. The last 1% of the breakers take 35 s ([measurements](full-size-runs.md)). None of that is traced.
-- At `9178d380`, seed 99100138 of `--ordinary --practices --with small-thresholds` clears a shown fault on a lateral. With `--devices dnp3 --ordinary --practices`, 79000033 has a wrong estimate and 79000005 clears a shown fault. None is traced.
+- At `9178d380`, seed 99100138 of `--ordinary --practices --with small-thresholds` clears a shown fault on a lateral until the trip's report, as `early-open-mark-of-fuse-clears-fault` does. With `--devices dnp3 --ordinary --practices`, 79000033 has a wrong estimate and 79000005 clears a shown fault. Those two are not traced.
 - Seed 88200032 with `--with small-thresholds` never restores a segment after two faults and an order. Its case fails at `8cbb2449` too.
 - Over DNP3, a dip of the source within 1.5 s of a fault left healthy load dead on about half of 25 feeders, mostly as `unproved`.
 - One real run's history showed a dead trunk segment as supplied for 27 s, and another logged one loss of a source as two.
 - When two sources return together, the one that reports first can take the utility's allowance for load of a low priority.
 
+These seeds of `--ordinary --practices` were traced near `a0c9903a`, and are not fixed:
+
+| seeds | what |
+| --- | --- |
+| 52000477 | The estimate takes a silent, closed recloser as open. A crew has closed a silent tie, so the current that `hasOnlyTrip` ascribes to that recloser left through the tie. |
+| 52000292, 5801108 | A late examination lowers a lateral's need of a line test, with no new report. No wrong move followed. |
+| 5801419 | A doubtful segment rises to in zone with no new report. |
+| 5800022 | A failed test's certain extent is too large if a crew opens a switch before its order is logged. |
+| 5801077, 610000096 | A grant opens a `start` switch in a first dead time, in a loop with no majority or after an open by hand further up. |
+| 610000237 | The estimate briefly excludes a grant's open. |
+| 5801219 | The audit takes a reclose from the backfed bus of a lost source as a dead close. |
+
 ## From reading the code
 
 None of these was reproduced, and none has a test.
 
-- Fault location judges a late report by the indicator mark and the equipment of its time. A late false flag can still open a lateral incident, imply a silent switch's trip or explain an outage's origin.
-  Those also take `latched_flags`, `fuse_saving` and protection from the present model. A good mark or a model change that `ec8eac45` logged has no time.
+- Fault location judges a late report by the indicator mark and the equipment of its time. Lateral incidents, the inference of a silent switch's trip and an outage's origin use that mark too,
+  but take `latched_flags`, `fuse_saving` and protection from the present model. A good mark or a model change that `ec8eac45` logged has no time.
 - A [lockout by hand](bugs/lockout-by-hand-is-not-held.md) in a dead time that no leader hears is not held if the recloser's record begins with a return of voltage within `reset_s`.
+- No limit check counts the load that passes a [closed tie between two sources' buses](bugs/standby-breakers.md).
+- The return of a collector resets the silence of its controllers, as an election [did](bugs/new-leader-forgets-silence.md).
 - An old disk of an adapter that is restored within one boot can continue an outdated event history.
 - A segment with no path from its own source names a neighbour's allowance, and that neighbour's own load may take the raised room first.
 

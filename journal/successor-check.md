@@ -13,5 +13,6 @@ A conclusion that it lowers fails the case, unless the leader changes that concl
 | Fail only on a lowering that the leader does not follow | Chosen. It failed 2 of 900 seeds once silence was logged. One was a defect, and the other a repeated close that the check took for the first. |
 
 It found [two defects](bugs/new-leader-forgets-silence.md). The planted defect `silence-forgotten` restores the first, and `TestForgottenSilenceIsCaughtBySuccessors` requires the check to catch it.
+The check missed that defect in 1,000 seeds while it compared only what follows from silence. It now compares the silence itself, and the first seed catches it.
 
 **Not covered.** The successor runs at one instant, so a loss that matters only at a later event passes. The check compares no answer to a query, and a successor may restrict more.

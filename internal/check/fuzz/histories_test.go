@@ -35,7 +35,7 @@ type otherHistory struct {
 	changeEvents  func(events []scenario.Event) []scenario.Event
 }
 
-// otherHistories has an element for each limit of docs/guarantees.md that a regression case marks.
+// otherHistories has an element for each marked regression case whose readings a second history gives too.
 var otherHistories = map[string]otherHistory{
 	// No tie moves, and the source is lost at the time of the open.
 	"open-of-unmarked-backfeed-is-not-held": {untilS: 9.4, changeEvents: func([]scenario.Event) []scenario.Event {
