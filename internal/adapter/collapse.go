@@ -56,3 +56,18 @@ func (a *Adapter) insertHiddenSupply(changes []change) []change {
 	}
 	return changes
 }
+
+// releaseFlagsOfCollapse ends the wait of each pending flag for a return of voltage, if the open switch has closed and
+// lost the voltage of its supply side. That supply has collapsed, and the loss cannot wait for a later flag's time.
+func (a *Adapter) releaseFlagsOfCollapse() {
+	pending := a.evidence.pending
+	if a.durable.Reading.Event.Closed || !slices.ContainsFunc(pending, change.isClose) ||
+		!slices.ContainsFunc(pending, change.isLoss) || slices.ContainsFunc(pending, change.isReturn) {
+		return
+	}
+	for index := range pending {
+		if pending[index].isPassage() {
+			pending[index].heldSince = never
+		}
+	}
+}

@@ -54,6 +54,8 @@ type faultMeter struct {
 	unconfirmed *currentSample
 	// loadA is the lowest recent current of unflagged, or 0.
 	loadA float64
+	// latestA is the latest sample, and peakA the highest since the last one before the latest flag.
+	latestA, peakA float64
 	// hasFaultEnded means that no fault current flowed at some time after the latest flag was reset, so that any later
 	// one raises a flag of its own.
 	hasFaultEnded bool
@@ -61,11 +63,12 @@ type faultMeter struct {
 	faultCurrentAt time.Duration
 }
 
-func (m *faultMeter) noteFlag() { m.hasFaultEnded, m.unconfirmed = false, nil }
+func (m *faultMeter) noteFlag() { m.hasFaultEnded, m.unconfirmed, m.peakA = false, nil, m.latestA }
 
 // sampleFaultCurrent follows each proof that leaves no change pending.
 func (a *Adapter) sampleFaultCurrent(now time.Duration) {
 	e, m, amps := &a.evidence, &a.faultMeter, a.points.GetCurrentA(a.image.values)
+	m.latestA, m.peakA = amps, max(m.peakA, amps)
 	if threshold := a.points.Signals[pointmap.Current].OnAbove; threshold > 0 && amps >= threshold {
 		m.faultCurrentAt, m.hasFaultEnded = e.provedAt, false
 	}
@@ -74,7 +77,7 @@ func (a *Adapter) sampleFaultCurrent(now time.Duration) {
 		return
 	}
 	// The protection that has cleared the fault has dropped some load. A meter that sticks shows no drop.
-	m.hasFaultEnded = m.hasFaultEnded || amps < m.loadA
+	m.hasFaultEnded = m.hasFaultEnded || amps <= m.loadA && amps < m.peakA && m.loadA > 0
 	if !m.hasFaultEnded && now-e.getFlaggedUntil() <= a.getFaultTime() {
 		return
 	}

@@ -159,6 +159,7 @@ func (a *Adapter) collectChanges(now time.Duration) {
 	if !e.isDeadOnASide() {
 		e.releaseSupplySigns()
 	}
+	a.releaseFlagsOfCollapse()
 }
 
 // takeSettledChanges removes and returns the pending changes whose flags a poll as of provedAt has shown.

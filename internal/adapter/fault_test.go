@@ -316,7 +316,7 @@ func TestMeterShowsWhetherAFlaggedFaultHasEnded(t *testing.T) {
 	}{
 		"a fuse drops load":                {80, 0, time.Second, 1, 1},
 		"the loss may be of the same trip": {80, 0, testSenseTime, 2, 0},
-		"the meter shows no drop":          {100, 0, time.Second, 2, 0},
+		"the load has risen":               {110, 0, time.Second, 2, 0},
 		"a high current with no on_above":  {faultCurrentA, 0, time.Second, 2, 0},
 		"the fault lasts":                  {faultCurrentA, 1000, time.Second, 1, 2},
 		"a rise stays under on_above":      {900, 1000, time.Second, 2, 0},
@@ -429,4 +429,43 @@ func TestPollRequestsTheTimesOfTheMappedEvents(t *testing.T) {
 	}
 	f.closeAndSupply()
 	f.expectCabinetCount(1)
+}
+
+func TestShotOfARecloserEndsAtTheLoadOfItsDeadTime(t *testing.T) {
+	f := createFixture(t, "motor-switch", false)
+	f.closeAndSupply()
+	for range 2 {
+		f.beginFault(pointmap.Fault)
+		f.device.FaultFlag = ""
+		f.advanceTime(80 * ms)
+		f.device.SetCurrent(f.now, 80)
+		f.advanceTime(time.Second)
+	}
+	loseBothSides(f)
+	f.advanceTime(time.Second)
+	f.expectCabinetCount(1)
+}
+
+func TestCloseOntoACollapseWithLatePointsKeepsTheHistory(t *testing.T) {
+	f := createFixture(t, "recloser", false)
+	f.replaceMap(func(m *pointmap.Map) { m.ReportTime, f.config.SenseTime = 130*ms, 300*ms })
+	f.setSignal(pointmap.FromVoltage, pointmap.Off)
+	f.advanceTime(70 * ms)
+	f.setSignal(pointmap.FaultForward, pointmap.On)
+	f.advanceTime(30 * ms)
+	f.device.SetPosition(f.now, pointmap.On)
+	f.advanceTime(time.Second)
+	if f.expectCabinetCount(1); f.groupLastLoss(1).Passage != switchio.Forward {
+		t.Fatalf("got %+v, expected a loss of the load side with a passage", f.events)
+	}
+}
+
+func TestStuckMeterEndsNoFault(t *testing.T) {
+	f := createFixture(t, "motor-switch", false)
+	f.closeAndSupply()
+	f.setSignal(pointmap.Fault, pointmap.On)
+	f.advanceTime(time.Second)
+	loseBothSides(f)
+	f.advanceTime(time.Second)
+	f.expectCabinetCount(2)
 }

@@ -7,10 +7,10 @@ The zones beside it stayed `unproved` after every slow trip, and after any outag
 
 **Fix.** The adapter reads the meter, which every map has.
 
-- **Ended.** A poll that was sent `report_ms` after the reset shows both voltages, and less current than the lowest recent load. That load is taken only from samples which a later poll has shown to raise no flag.
+- **Ended.** A poll that was sent `report_ms` after the reset shows both voltages, and a current that has dropped to at most the lowest recent load. That load is taken only from samples which a later poll has shown to raise no flag.
 - **Lasted.** A poll within `sense_ms` of the loss shows at least the new, optional `on_above` of `current`. The loss then gets a passage, as with a flag that rises again.
 
-**Why that is safe.** A current below one that raised no flag is no fault current. So at that sample none flowed, and the flag was clear: a fault that began before the reset has ended, and any later one raises its own flag.
+**Why that is safe.** A current no higher than one that raised no flag is no fault current. So at that sample none flowed, and the flag was clear: a fault that began before the reset has ended, and any later one raises its own flag.
 The loss is then judged as by an indicator that counts. A stuck meter shows no drop. A restart, a gap or a new flag withdraws the conclusion, and it depends on no report, leader or other switch.
 
 Another switch on the path may have merged a second fault into its flag, and still take that flag and the loss for one trip. This switch's passage could then balance it. So one trip now needs at most `sense_ms`
@@ -18,18 +18,20 @@ between the device's own times, and "ended" needs more than that and twice `repo
 "Lasted" adds a passage only where fault current flowed within `sense_ms` of the loss, which is what a passage means. An `on_above` below a cold load would break that, so there is no default.
 
 **Rejected.** A multiple of the earlier load in place of `on_above`: a tie carries nothing before its close, so its first load would count as a fault.
-The lowest of all recent samples as the load: it is 0 for 5 s after each outage (55000076).
+A current strictly below that load, which fails after a recloser's second shot (56000024). The lowest of all recent samples as the load: it is 0 for 5 s after each outage (55000076).
 
 **Cost.** A trip that takes slightly more than `sense_ms`, with neither kind of evidence, now always ends the history. Before, that depended on the phase of the polls.
+So does a loss between `sense_ms` and twice `report_ms` more after an ended fault, as in seed 56000006 and the storm of seed 543. Closing that gap would widen the limit of a fuse that blows with a trip.
 
 **Tests.** `TestMeterShowsWhetherAFlaggedFaultHasEnded`, `TestSecondFaultAfterAnEndedOneIsNotTakenForEnded` and `TestMeterKeepsTheEvidenceOfAnEarlierFlag`.
 
-## Three more needless ends of a history
+## Four more needless ends of a history
 
 | how it showed | fix | why no passage is missed | test |
 | --- | --- | --- | --- |
 | With late points, one side showed a whole shot before the other showed its start (55000208, 55000350). The first side's loss ended the passage for both. | Only a loss of the same side ends it. | A flag comes within `report_ms` of its loss, which waits that long, so a flag of that side's earlier supply is recorded with that loss. | `TestShotWhoseSidesLagKeepsTheHistory` |
 | A tripped recloser lost its source side while its flag was still set (55000352, 79000027). | An open switch whose passage has had its loss keeps its history. | No current passes it. | `TestOpenSwitchKeepsItsHistoryAtALossWhileFlagged` |
+| With late points, a tie closed onto a bolted fault. Its loss waited for a later flag, which waited for a return of voltage, until the lease ended (54000085, 56000133). | Such a flag does not wait. | The switch was open, so its flag belongs to that close. A later return and loss still end the history. | `TestCloseOntoACollapseWithLatePointsKeepsTheHistory` |
 | A flag rose in local mode, and the next reset was tried only after 10 s (55000112). | The reset waits for the end of local mode. | | `TestFlagIsResetAsSoonAsLocalModeEnds` |
 
 The tester's dip was not reproduced. In 114 simulated variants, with a loss of the source of 30 to 300 ms within 1.3 s of a fault, four strand a segment, before and after these fixes.
