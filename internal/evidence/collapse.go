@@ -24,6 +24,16 @@ func (r *reference) listUnfinishedSuppliers(histories []history) (switches []int
 	return switches
 }
 
+// hasStayedCollapsed reports that t was dead throughout the loss, which it will thus never report. Fault current through
+// it would have given it that loss.
+func (r *reference) hasStayedCollapsed(t *Terminal) bool {
+	if !t.MayCollapse || t.Report == nil || !t.HasIndicator {
+		return false
+	}
+	h := t.getHistory(r.settings)
+	return h.findOutage(func(outage interval) bool { return outage.contains(r.bound) }) > 0
+}
+
 // assessHiddenSupply judges the supplies that may have reached segment since the last loss that histories hold for it.
 // Only the switch that passed such a supply senses its fault current.
 func (z *Zone) assessHiddenSupply(segment, section int, histories []history) (result Judgement) {

@@ -97,7 +97,7 @@ func (r *reference) traceExitsToSource(terminals []Terminal, isBoundary bool) (r
 		r.awaitsReport = awaitsReport
 		mayHaveLeft := own.hasExit || !isBoundary && (own.isUndirected || own.gap == IndicatorMissing)
 		switch {
-		case own.hasTripped:
+		case own.hasTripped, !isBoundary && own.gap == ReportMissing && r.hasStayedCollapsed(t):
 		case !isBoundary && own.gap == ReportMissing, mayHaveLeft && t.IsProtective && !own.isFinal && !t.IsSilent:
 			reason, r.awaitsReport = ReportMissing, true
 		case own.hasExit && t.IsAtSource:

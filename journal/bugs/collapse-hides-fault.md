@@ -27,7 +27,7 @@ Each seed below needs `--with voltage-collapse`, but for the last.
 
 | seed | cause | fix | test |
 | --- | --- | --- | --- |
-| 54000085 | A tie closed onto a bolted fault, and its adapter began a new history. The count used its replaced record, which ended before the close, and the other switch had seen no voltage. | A segment with no loss since its latest possible supply is clear only once each possible supplier's record extends beyond that supply. | `new-cabinet-hides-close-onto-bolted-fault`, which still strands the tie's other side |
+| 54000085 | A tie closed onto a bolted fault, and its adapter began a new history. The count used its replaced record, which ended before the close, and the other switch had seen no voltage. | A segment with no loss since its latest possible supply is clear only once each possible supplier's record extends beyond that supply. | `TestHiddenSupplyNeedsARecordOfItsSupplier`, and `new-cabinet-hides-close-onto-bolted-fault` |
 | 54000536 | The supplier had no indicator, and so sensed nothing at all. | The suppliers before it must have had no loss either. | `TestFaultThatShowsNoVoltageOrNoOwnFlagIsNotCleared` |
 | 54000014 | A silent breaker closed and tripped. Its load side had stayed dead, which counted as proof that it had never closed. | That is no proof for protection with `latched_flags`. | `silent-breaker-closes-onto-bolted-fault` |
 | 54000170 | A recloser tripped 0.4 s after its collapse, and then the breaker for a second fault. The rule for merged flags knew only trips that came with a loss. | It also counts a flagged device that has tripped since, or may yet. The verdict waits for that device's status. | `second-fault-takes-current-before-trip`, which was expected to fail |

@@ -75,6 +75,16 @@ func TestFaultThatShowsNoVoltageOrNoOwnFlagIsNotCleared(t *testing.T) {
 	}
 }
 
+func TestTieThatMeetsABoltedFaultStrandsNoSupplier(t *testing.T) {
+	run := adaptedRun{
+		switching: collapseSwitching,
+		events:    `{"at_s": 1, "type": "fault", "bus": "a4"}, {"at_s": 1.5, "type": "fault", "bus": "a5"}`,
+	}
+	if _, outcome := run.playSeed(t, 1); outcome.Failure != nil {
+		t.Errorf("the failure is %+v, expected none", outcome.Failure)
+	}
+}
+
 func TestMeterKeepsTheEvidenceOfAnEarlierFlag(t *testing.T) {
 	for name, run := range map[string]adaptedRun{
 		"slow trip": {
