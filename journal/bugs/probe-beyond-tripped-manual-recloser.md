@@ -11,6 +11,6 @@ The move is allowed: the plan has the purpose `probe`, automatic probes are off,
 **Cause.** `isRequestedProbe` in `internal/check/audit/probe.go` joins the requested segment to the testing switch by the true positions. The leader uses the recorded ones.
 With `f2-s2` open, the request matches nothing, so the line test is checked as an automatic move.
 
-**Fix.** The match also crosses a switch with no controller whose latest move is a trip, until a person marks it open. The test must still carry `probe`, follow a recent request, and keep away from tags.
+**Fix.** The match also crosses a switch that the leader may record as closed: one with no controller until its open mark, and another whose open had no report at the request. The first fix covered only trips, and seed 611001349 of `--ordinary --practices --with reclosing` then showed an open by hand 0.1 s after the request. The test must still carry `probe`, follow a recent request, and keep away from tags.
 
-**Tests.** The case `probe-beyond-tripped-manual-recloser`, and `TestRequestedProbeCrossesOnlyAnUnmarkedTrip`, where a marked or a reported trip still fails.
+**Tests.** The case `probe-beyond-tripped-manual-recloser`, and `TestRequestedProbeCrossesOnlyAnUnknownOpen`, where a marked or a reported trip still fails.

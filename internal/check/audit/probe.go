@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
@@ -14,7 +15,7 @@ func (r *replay) isRequestedProbe(record *trace.Record) bool {
 		slices.ContainsFunc(r.timeline.operations.eventsByAction[scenario.ActionProbeSegment], func(event int) bool {
 			probed := r.collectSegments(r.model.GetSegmentOfBus(r.scenario.Events[event].Bus),
 				func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
-					return r.switches[index].closed || r.hasUnmarkedTrip(index)
+					return r.mayBeRecordedClosed(index, r.timeline.operations.writes[event].sentAt)
 				})
 			index := r.model.SwitchByID[record.Switch]
 			sides := r.model.Switches[index].Segments
@@ -23,12 +24,13 @@ func (r *replay) isRequestedProbe(record *trace.Record) bool {
 		})
 }
 
-// hasUnmarkedTrip reports a switch with no controller whose latest move is a trip, and that no person has marked open.
-// The supervisor records it as closed.
-func (r *replay) hasUnmarkedTrip(index grid.SwitchIndex) bool {
-	period := r.history.findPeriod(index, r.now)
-	return !r.model.Switches[index].Remote && period > 0 && isTrip(r.history.moves[index][period-1]) &&
-		!r.switches[index].isMarkedOpen
+// mayBeRecordedClosed reports a switch that is closed, or whose open had no report at time t. One with no controller
+// is recorded in its normal position until a person marks it.
+func (r *replay) mayBeRecordedClosed(index grid.SwitchIndex, t time.Duration) bool {
+	if device, state := &r.model.Switches[index], &r.switches[index]; !device.Remote {
+		return state.closed || !device.NormallyOpen && !state.isMarkedOpen
+	}
+	return r.mayAppearInPosition(index, true, t)
 }
 
 // isAutomaticProbe reports whether record is a deliberate test of a feeder whose automatic probe may have been on

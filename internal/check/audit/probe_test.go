@@ -50,14 +50,15 @@ func TestAutomaticProbe(t *testing.T) {
 	})
 }
 
-func TestRequestedProbeCrossesOnlyAnUnmarkedTrip(t *testing.T) {
+func TestRequestedProbeCrossesOnlyAnUnknownOpen(t *testing.T) {
+	const test = "15 line_test_failed cbA probe"
 	const script = `1.1 operator 0
 		5 fault a2
 		5.1 trip sA1
 		10 fault a1
 		10.1 trip cbA
 		14.1 operator 1
-		15 line_test_failed cbA probe`
+		` + test
 	events := makeOperation(1, `"stop_closing"`) + "," + makeOperation(14, `"probe_segment", "bus": "a2"`)
 	mark := "," + makeOperation(12, `"mark_switch", "switches": ["sA1"], "mode": "open"`)
 	manual := equip("sA1", `"kind": "recloser", "remote": false`)
@@ -65,6 +66,8 @@ func TestRequestedProbeCrossesOnlyAnUnmarkedTrip(t *testing.T) {
 	runPromiseCases(t, ForbiddenMove, []promiseCase{
 		{"unmarked trip", "", story{network: manual, events: events, script: script}},
 		{"marked trip", forbidden, story{network: manual, events: events + mark, script: script + "\n12.1 operator 2"}},
+		{"open after the request", "", story{events: events,
+			script: "1.1 operator 0\n10 fault a1\n10.1 trip cbA\n14.1 operator 1\n14.2 manual sA1 open\n" + test}},
 		{"reported trip", forbidden, story{network: equip("sA1", `"kind": "recloser"`), events: events, script: script}},
 	})
 }
