@@ -75,7 +75,7 @@ func (r *replay) holdLockoutByHand(index grid.SwitchIndex, record *trace.Record)
 }
 
 // mayExplainLockout reports what could have ended the sequence of a switch that began at start, or have hidden its dead
-// time: its block, a change of voltage on its supply side, a request to operate it, a failure of it or of no switch,
+// time: its block, a change of voltage on its supply side, a request to operate it, a failure of its controller,
 // or an adapter. A block or a failure that ended over contactTime before start explains nothing.
 func (r *replay) mayExplainLockout(index grid.SwitchIndex, start time.Duration) bool {
 	device, since := &r.model.Switches[index], start-contactTime
@@ -84,8 +84,7 @@ func (r *replay) mayExplainLockout(index grid.SwitchIndex, start time.Duration) 
 	}
 	isRequested := func(event int) bool { return r.timeline.operations.writes[event].mayPrecede(r.now) }
 	mayHideDeadTime := func(f failure) bool {
-		switches := f.event.ResolveSwitches(r.model)
-		return f.start <= r.now && f.end >= since && (len(switches) == 0 || slices.Contains(switches, index))
+		return f.start <= r.now && f.end >= since && slices.Contains(f.event.ResolveSwitches(r.model), index)
 	}
 	blocks := r.collectPeriods(trace.TypeRecloseBlock, func(record *trace.Record) bool { return record.Blocked })
 	return device.LatchedFlags || !slices.ContainsFunc(device.Segments[:], hasKeptSupply) ||

@@ -33,8 +33,9 @@ func TestLockoutByHandHoldsTheSwitch(t *testing.T) {
 		{"another battery", "opened by hand", run("9 battery_empty tieC\n" + lockout)},
 		{"its radio", "", runAfter(makeEvent("radio_down", `"switches": ["cbA"]`), outage)},
 		{"another radio", "opened by hand", runAfter(makeEvent("radio_down", `"switches": ["cbB"]`), outage)},
-		{"replica", "", runAfter(killReplicas("kept"), "9 failure_start 0 1\n11 failure_end 0\n")},
-		{"earlier replica", "opened by hand", runAfter(killReplicas("kept"), "1 failure_start 0 1\n2 failure_end 0\n")},
+		{"replica", "opened by hand", runAfter(killReplicas("kept"), "9 failure_start 0 1\n11 failure_end 0\n")},
+		{"its earlier radio", "opened by hand",
+			runAfter(makeEvent("radio_down", `"switches": ["cbA"]`), "1 failure_start 0\n2 failure_end 0\n")},
 		{"unrelated write", "opened by hand", runAfter(makeOperation(9, `"resume_closing"`), "9.1 operator 0\n")},
 	})
 	expectBlocked(t, run("10.5 lockout cbA manual").audit(t), "a1", "held by an operator")
