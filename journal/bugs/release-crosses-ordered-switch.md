@@ -4,8 +4,8 @@ Found by a tester (a model), on real processes. A crew isolated a section betwee
 
 **Cause.** The release walked the recorded positions, in which a switch is closed until its mark.
 
-**Fix.** It stops at a switch that has an unmarked step, unless a controller in contact reports that switch.
+**Fix.** It stops at a switch that has an unmarked step, unless a controller in contact reports that switch. The first fix asked `IsSilent`, which is false for every controller just after an election. It now asks `MayBeSilent`.
 
 **Cost.** If the crew has not opened that switch, each side needs its own release.
 
-**Test.** `TestReleaseStopsAtTheSwitchOfAnOrder`.
+**Test.** `TestReleaseStopsAtTheSwitchOfAnOrder` and `TestReleaseAfterAnElectionStopsAtTheUnheardSwitchOfAnOrder`.

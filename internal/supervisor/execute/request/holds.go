@@ -27,7 +27,8 @@ func (h *Handler) ListReleased(segment grid.SegmentIndex) (segments []grid.Segme
 // listCovered stops at a switch that a crew may have opened under an order, unless its controller would report that.
 func (h *Handler) listCovered(segment grid.SegmentIndex) []grid.SegmentIndex {
 	return h.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return h.Draft.IsClosed(sw) && h.Draft.NeedsRelease(far) && (!h.Draft.IsOrdered(sw) || !h.Contacts.IsSilent(sw))
+		return h.Draft.IsClosed(sw) && h.Draft.NeedsRelease(far) &&
+			(!h.Draft.IsOrdered(sw) || !h.Contacts.MayBeSilent(sw))
 	}, segment).Segments
 }
 
