@@ -41,6 +41,7 @@ func (o *Observer) holdCutOffSegments(sw grid.SwitchIndex) {
 // listCutOffByUnmarkedTie precedes an open mark of sw, which is recorded as open with no mark. A crew may have closed
 // it unmarked, and opened it while both sides were dead. It returns each side that may be dead, with the segments that
 // closed switches join to it, if the other side may regain its supply or may have regained it in that outage.
+// It also returns a live side that has no recorded path to a source, since the mark may precede the open.
 func (o *Observer) listCutOffByUnmarkedTie(sw grid.SwitchIndex) (segments []grid.SegmentIndex) {
 	isUnreported := func(segment grid.SegmentIndex) bool {
 		return !slices.ContainsFunc(zone.Find(o.Model, o.Draft.IsClosed, segment).Boundary, func(t zone.Terminal) bool {
@@ -52,7 +53,9 @@ func (o *Observer) listCutOffByUnmarkedTie(sw grid.SwitchIndex) (segments []grid
 		record, far := o.Draft.Segment(side), device.Across(side)
 		hasSharedOutage := record.Dead && (o.MayRegainSupply(far) || !o.Draft.IsDead(far) &&
 			(isUnreported(far) || o.Draft.Segment(far).LastInterruption.GetEndWallMs() >= state.GetOutageStartMS(record)))
-		if hasSharedOutage && !o.MayRegainSupply(side) || !record.Dead && isUnreported(side) {
+		if !record.Dead && o.FindSource(side) == grid.None {
+			segments = append(segments, o.Walker.WalkClosed(o.Draft.IsClosed, side).Segments...)
+		} else if hasSharedOutage && !o.MayRegainSupply(side) || !record.Dead && isUnreported(side) {
 			segments = append(segments, o.Walker.Walk(func(other grid.SwitchIndex, next grid.SegmentIndex) bool {
 				return o.Draft.IsClosed(other) && (o.Draft.IsDead(next) || isUnreported(next))
 			}, side).Segments...)
