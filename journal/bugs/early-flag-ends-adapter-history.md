@@ -35,4 +35,4 @@ So does a loss between `sense_ms` and twice `report_ms` more after an ended faul
 | A flag rose in local mode, and the next reset was tried only after 10 s (55000112). | The reset waits for the end of local mode. | | `TestFlagIsResetAsSoonAsLocalModeEnds` |
 
 The tester's dip was not reproduced. In 114 simulated variants, with a loss of the source of 30 to 300 ms within 1.3 s of a fault, four strand a segment, before and after these fixes.
-In each, a dip of 30 ms ends within `sense_ms` before the trip. The trip then counts for that loss too, which has no exit, so the first segment is `faulted`. That is left open.
+In each, a dip of 30 ms ends within `sense_ms` before the trip. The trip then counts for that loss too, which has no exit, so the first segment is `faulted`. That is left open (`dip-just-before-trip-faults-first-segment`, expected to fail).

@@ -230,10 +230,27 @@ func (t Terminal) findLastingSupply(settings *Settings) int {
 func (l *Timeline) WasSuppliedAfter(segment grid.SegmentIndex, logTime time.Duration) bool {
 	s := l.GetSegment(segment)
 	return IsDeadPhase(s.Phase) && slices.ContainsFunc(s.Terminals, func(t Terminal) bool {
-		lost := t.FindPhaseStart(s.Phase)
-		return lost >= 0 && t.FindPhaseStart(s.Phase-1) >= 0 &&
+		supplied, lost := t.FindPhaseStart(s.Phase-1), t.FindPhaseStart(s.Phase)
+		return lost >= 0 && supplied >= 0 && !t.isAssumedSupply(supplied, lost) &&
 			l.IsBefore(NewLogInstant(logTime), l.DateEvent(t.Switch, lost))
 	})
+}
+
+// isAssumedSupply reports that the supply between two events may never have come. An adapter records one with no
+// duration for each close that shows no voltage, although its other side may have been lost just before.
+func (t Terminal) isAssumedSupply(supplied, lost int) bool {
+	at := t.Events[lost].Time
+	if !t.Device.LatchedFlags || t.Events[supplied].Time != at {
+		return false
+	}
+	hasClose := false
+	for index, event := range t.Events {
+		if event.Time == at && event.Passage != switchio.NoPassage {
+			return false
+		}
+		hasClose = hasClose || event.Time == at && event.Closed && t.IsMove(index)
+	}
+	return hasClose
 }
 
 // WasLostBefore reports that the present outage of a dead segment provably began before logTime.
