@@ -15,7 +15,9 @@
     My first version counted only the switch's own report of a pending close. A late or lost report and a missed indicator could then have allowed a fourth energization.
   - Tags keep their own blocks, an open of a `start` switch under load still needs every block, and each close already leaves room for the cold load of a reclose.
   - The argument needs `reclose_s` to list every shot of the device. The wait for a silent recloser's lockout needs that too.
-- **Cost.** A hidden fault is energized up to three times, and the backup's customers see each shot. The healthy segments of that pickup can then need a line test.
-  So the planner uses such a close only if it has no other step, and a silence must have lasted 5 s.
+- **Cost.** A hidden fault is energized up to three times, and the backup's customers see each shot. The zone that the close energizes can then need a line test, even after an unrelated trip.
+  So the planner uses such a close only if it has no other step, and a silence must have lasted 5 s. It energizes one zone at a time, each after the last has outlasted a trip, which costs an open and a close for each.
+- **Regression.** My first version energized the whole pickup at once. A tester (a model) showed that one hidden fault then left its healthy zones `unproved`, where waiting for the radio had restored them.
+  `TestUnblockedShotsOntoAHiddenFaultRestrictNoOtherZone` shows that.
 - **Not covered.** A recloser in the pickup itself, and three shots or more, for which [no sequence is safe](../conflicts-in-the-fault-test.md#a-close-beside-a-silent-recloser). Generated storms have three.
 - **Tests.** `TestCloseBesideASilentRecloserKeepsTheLimitOfThreeEnergizations`, `TestUnblockedShotsCountAsEnergizations`, `TestUnblockedShotsCountIfTheCloseIsNotReportedInTime` and `TestTieThatLeavesNoRecloserUnblockedIsPreferred`.

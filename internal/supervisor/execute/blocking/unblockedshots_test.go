@@ -106,3 +106,22 @@ func TestUnreportedCloseWithALastingSupplyLeavesNoRestriction(t *testing.T) {
 	f.ExpectDead("a3")
 	leadertest.ExpectEqual(t, "the supply count of a4", f.GetSegment("a4").UntestedSupplyCount, 0)
 }
+
+func TestUnblockedShotsOntoAHiddenFaultRestrictNoOtherZone(t *testing.T) {
+	for bus, expectedDead := range map[string]string{"a2": "a1 a2", "a3": "a1 a2 a3"} {
+		t.Run(bus, func(t *testing.T) {
+			f := leadertest.StartFixture(t, leadertest.RemoveTieAC, leadertest.RemoveLineTests,
+				leadertest.AddReclosing("b-cb"))
+			restoreRadio := f.CutRadio("b-cb")
+			f.AdvanceTime(12 * time.Second)
+			f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a1"})
+			f.WaitUntil(func() bool { return f.GetSegment("a4").Dead })
+			f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: bus})
+			f.AdvanceTime(15 * time.Second)
+			leadertest.ExpectEqual(t, "the number of recloses", f.CountCause(trace.CauseReclose), 2)
+			restoreRadio()
+			f.AdvanceTime(30 * time.Second)
+			f.ExpectDead(expectedDead)
+		})
+	}
+}

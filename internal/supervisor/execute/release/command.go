@@ -279,8 +279,16 @@ func (r *Releaser) awaitsSteadyFeeder(e *estimate.Estimate, supply grid.SegmentI
 			slices.ContainsFunc(r.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool {
 				return r.IsUnderWay(sw) && r.Draft.IsInDoubt(sw) && !r.Draft.Switch(sw).Stuck
 			})
-		return isUnsteady && (hasHadBriefSupply || e.HasOneSupplyLeft(member))
+		return isUnsteady && (hasHadBriefSupply || e.HasOneSupplyLeft(member) || r.isOnLastSupply(member))
 	})
+}
+
+// isOnLastSupply reports a segment whose present or pending supply leaves it no other with no line test if it is brief.
+func (r *Releaser) isOnLastSupply(segment grid.SegmentIndex) bool {
+	return r.Draft.Segment(segment).UntestedSupplyCount >= estimate.MaxBriefSupplies ||
+		slices.ContainsFunc(r.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			return r.Draft.Switch(sw).Pending.GetUnblockedShotCount() > 0
+		})
 }
 
 // findDeadBoundary returns the switches in and around the closed dead sections at sw.

@@ -28,12 +28,15 @@ func (v *planView) findUnblockable(segment grid.SegmentIndex) grid.SwitchIndex {
 var errUnblockedShots = errors.New("a recloser on the supply path would stay unblocked")
 
 // planWithFewShots is planAdmittedPickups that leaves a recloser unblocked only if no other step remains. A trip after
-// such a close can use up all the supplies that its segments may have with no line test.
+// such a close can use up all the supplies that its segments may have with no line test, so each zone is then energized
+// by itself.
 func (v *planView) planWithFewShots(options plan.Options) plan.Result {
 	v.avoidsShots, v.hasAvoidedShots = true, false
 	result := v.planAdmittedPickups(options)
 	if v.avoidsShots = false; len(result.Steps) == 0 && v.hasAvoidedShots {
-		return v.planAdmittedPickups(options)
+		v.usesLastSupplies = true
+		result = v.planAdmittedPickups(options)
+		v.usesLastSupplies = false
 	}
 	return result
 }

@@ -21,7 +21,9 @@ func (v *planView) buildConditions() *plan.Conditions {
 		NeedsLineTest: func(segment grid.SegmentIndex) bool {
 			return v.getSegment(segment).needsLineTest || v.findMarkBefore(segment, needsLineTest) != grid.None
 		},
-		HasOneSupplyLeft:    v.estimate.HasOneSupplyLeft,
+		HasOneSupplyLeft: func(segment grid.SegmentIndex) bool {
+			return v.usesLastSupplies || v.estimate.HasOneSupplyLeft(segment)
+		},
 		GetFaultProbability: v.getFaultProbability,
 		GetRemainingTime:    v.getRemainingTime,
 	}

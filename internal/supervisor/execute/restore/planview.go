@@ -57,6 +57,8 @@ type planView struct {
 	avoidsTies bool
 	// avoidsShots permits no close that leaves a recloser unblocked, and hasAvoidedShots means that it has refused one.
 	avoidsShots, hasAvoidedShots bool
+	// usesLastSupplies plans as if each segment had one supply left with no line test.
+	usesLastSupplies bool
 	// keepsCuts permits no open that is not logged already.
 	keepsCuts bool
 	// keepsCloses permits no close of a switch that has no logged step.
