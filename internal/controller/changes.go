@@ -29,9 +29,26 @@ type changeReport struct {
 	sentAt    time.Duration
 	sentCount int
 	urgency   urgency
+	// copyCount is the number of copies that are still to follow the first report of a commanded move.
+	copyCount int
 }
 
+// On a link whose round trip is at least minCopyRoundTrip, a repeat would come too late for its plan to show as applied
+// in time. So moveCopyCount copies follow the report of a commanded move.
+const (
+	minCopyRoundTrip = 750 * time.Millisecond
+	moveCopyCount    = 2
+)
+
 func (r *changeReport) getDeadline() time.Duration { return max(r.dueAt, r.settledAt) }
+
+// getCopyDeadline returns when the next copy is due, or Never.
+func (c *Controller) getCopyDeadline() time.Duration {
+	if r := &c.changes; r.copyCount > 0 && r.sentCount > 0 {
+		return max(r.sentAt+c.pacing.CopyGap, r.settledAt)
+	}
+	return Never
+}
 
 // observeChange schedules the report of the difference from the previous reading.
 func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading) {
@@ -49,6 +66,9 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 		c.changes.settledAt = 0
 	case hasMoved || hasLost:
 		c.changes.settledAt = s.Event.Time + switchio.GetGroupWindow(s.senseTime) + time.Millisecond
+	}
+	if hasMoved && s.Event.Cause == switchio.CauseCommand && u.schedule.RoundTrip >= minCopyRoundTrip {
+		c.changes.copyCount = moveCopyCount
 	}
 	hasFailedShot := s.Event.TestFailed && s.Event.Epoch == 0 && s.Event.Sequence != previous.Event.Sequence
 	switch {

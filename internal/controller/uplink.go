@@ -119,7 +119,7 @@ func (c *Controller) queueLeaderlessReply(replica int, poll leaderlessPoll) {
 
 func (c *Controller) getUplinkDeadline() time.Duration {
 	u := &c.uplink
-	deadline := min(u.heartbeatAt, c.changes.getDeadline(), u.replyAt)
+	deadline := min(u.heartbeatAt, c.changes.getDeadline(), c.getCopyDeadline(), u.replyAt)
 	if len(u.leaderlessPolls) > 0 {
 		deadline = min(deadline, u.replyAfter)
 	}
@@ -143,6 +143,10 @@ func (c *Controller) sendReport(now time.Duration) {
 		if report, replica = c.buildScheduledReport(now); isChange {
 			detourCount = c.getChangeDetourCount()
 		}
+	case now >= c.getCopyDeadline():
+		report, replica = c.sampleReport(now, u.echo), u.leader
+		report.Flags |= fieldlink.FlagUrgent
+		c.changes.copyCount, c.changes.sentAt = c.changes.copyCount-1, now
 	case now >= u.replyAt:
 		report, replica = c.sampleReport(now, u.echo), u.leader
 	case len(u.leaderlessPolls) == 0 || now < u.replyAfter:

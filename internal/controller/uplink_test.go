@@ -155,6 +155,23 @@ func TestRepeatedCommandIsAnsweredOnlyOnceItsReplyCanBeLost(t *testing.T) {
 	f.expectReplicas(1, 1)
 }
 
+func TestCommandedMoveIsCopiedWithinHalfASecondOnlyOnASlowLink(t *testing.T) {
+	for roundTrip, expectedCount := range map[time.Duration]int{600 * ms: 1, 2 * time.Second: 3} {
+		f := createTie(t)
+		announceSchedule(fieldlink.Schedule{}, f)
+		f.uplink.schedule.RoundTrip = roundTrip
+		f.sendCommand(f.buildCommand(10, true))
+		f.advanceTime(400 * ms)
+		f.statuses = nil
+		f.answerRequest(switchio.OutcomeDone)
+		f.advanceTime(500 * ms)
+		if len(f.statuses) != expectedCount || len(f.statuses[expectedCount-1].Events) == 0 {
+			t.Errorf("with a round trip of %v, the reports are %+v, expected %d with the close",
+				roundTrip, f.statuses, expectedCount)
+		}
+	}
+}
+
 func TestPollIsNotAnsweredWhileTheReportWaitsInTheCollector(t *testing.T) {
 	for backlog, expectedCount := range map[time.Duration]int{0: 2, 500 * ms: 1} {
 		f := createFixture(t, 0, true)

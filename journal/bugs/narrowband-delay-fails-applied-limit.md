@@ -6,8 +6,8 @@
   a step's limit grows by the part beyond 0.5 s, if that copy was sent within 0.5 s of the move.
 - **Cost.** One record for each such report, on any radio.
 - **Still open.** The first copy may be lost, and the next be sent over 0.5 s after the move and then draw a long delay.
-  That failed 2 of 60 seeds of the tester's scenario on one commit, and none on a later one. A second copy within 0.5 s
-  would make it rarer, for one more datagram for each move on the narrowest links; that was not tried. A new leader also
+  That failed 2 of 60 seeds of the tester's scenario on one commit, and none on a later one. [Two prompt copies](lost-move-report-delays-applied.md)
+  now make it rarer. A new leader also
   needs several slow round trips, which the case `applied-late-after-replica-restart` shows.
 - **Tests.** `TestAppliedLimitGrowsOnlyByTheDrawnDelayOfAPromptReport`, `TestSlowReportHasOnlyTheDrawnDelayOfItsFirstCopy`,
   and the case `applied-late-behind-slow-datagram`.
