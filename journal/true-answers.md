@@ -24,5 +24,22 @@ The [bugs](bugs/false-answers-found-by-fuzz.md) were a minority. The rest were s
 Each of those became an exemption that only the scenario and the trace decide. After them, 10 of 1,728 runs of the regression cases failed, seven by an error of the check with two faults in one section.
 Those cases were shrunk to the limits of what reports can show, and any change of timing moves them, so they do not fail for a wrong answer unless they are named for one.
 
+At `31fcfeef`, 5 of 990 new seeds failed, a third each default, `--ordinary --practices` and with `--devices dnp3` too. Three were errors of the check, and two are [open leads](open-leads.md).
+
+## The report of `ice-days`
+
+The goal was customer-minutes within 1% of the trace. It is missed. With `--mode simulate --runs 1 --seed 1`:
+
+| run | the report lacks | repaired trunk faults unlisted | wrong answers |
+| --- | --- | --- | --- |
+| The full storm, before the fix for a repeated report | 14.8% | 0 | 13, not traced |
+| `--feeders 16 --duration 4h`, before the two fixes of the search for a fuse | 16.3% | 0 | 0 |
+| The same, after them | 14.3% | 0 | 0 |
+| The same, with a crew that marks each blown fuse open before it replaces it (not committed) | 1.9% | 0 | 0 |
+
+Nearly all of the loss lies behind fuses that a temporary fault has blown. The simulated crew replaces such a fuse with a closed mark and a report of no fault, which is also what an intact fuse gets. Taking that pair for a
+blown fuse would invent interruptions at each inspection, so the report only gives the number of searches with no known fuse. The workload was left as it is.
+In the rest that was traced, two fuses of one zone were open at once, and the drop in load gave each the other's time, or a search did not include its fuse.
+
 **Not covered.** The leader's own causes and next actions, the alarms on the radio, batteries, overloads and replicas, and a segment behind a manual switch that has moved.
 The last is most of a storm's laterals, which only `report_error_percent` covers.

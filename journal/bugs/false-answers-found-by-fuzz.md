@@ -21,4 +21,5 @@ Over DNP3, an outage whose switches disagreed on its number got a new incident a
 
 A report is dated by its age when the leader logs it. After a suspend of the replicas, only a lower bound on that age is known, which was up to 12 s short.
 A new leader with another wall clock logs the step only once two cabinets have answered, and the report then moves the corrections of those first entries too.
+A step forward waits up to 3 s to be told from a suspend, and is lost if the model changes meanwhile (default seed 5812308).
 A correction would have to wait for a dated status, with a schedule that outlasts an election. That was not built. `TestSuspendOfTheReplicasShiftsNoInterruption` is expected to fail.

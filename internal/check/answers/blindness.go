@@ -1,6 +1,7 @@
 package answers
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/virtual"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // This file decides, from the scenario and the trace alone, when no report can tell the supply of a segment.
@@ -29,8 +31,10 @@ type blindness struct {
 	// marks holds the times from which a person's report of a position stands against the readings.
 	marks periods
 	// undated holds the periods in which the clocks cannot date a report: a suspend of a replica, a pause of a controller,
-	// and a run in which a new leader's wall clock may differ from the last one's.
+	// and a run in which a step of the wall clock is brief, or may meet an election or a change of the model.
 	undated periods
+	// hasFailedIndicator holds the feeders on which a shown fault may be only doubtful.
+	hasFailedIndicator map[grid.FeederIndex]bool
 	// isEdited holds the segments that a model edit changes.
 	isEdited map[grid.SegmentIndex]bool
 	zones    map[grid.SegmentIndex]*manualZone
@@ -47,7 +51,7 @@ func (p *plant) findBlindness() {
 	p.recordGaps, p.uncertainPositions = make([]periods, len(model.Switches)), make([]periods, len(model.Switches))
 	p.isEdited, p.zones = map[grid.SegmentIndex]bool{}, map[grid.SegmentIndex]*manualZone{}
 	emptyBatteries := make([]periods, len(model.Switches))
-	p.ambiguities = make([]periods, len(model.Feeders))
+	p.ambiguities, p.hasFailedIndicator = make([]periods, len(model.Feeders)), map[grid.FeederIndex]bool{}
 	lastFaults := map[grid.FeederIndex]time.Duration{}
 	for i := range p.Records {
 		switch record := &p.Records[i]; record.Type {
@@ -90,8 +94,18 @@ func (p *plant) addFailure(at time.Duration, event *scenario.Event) {
 		for _, sw := range event.ResolveSwitches(p.Model) {
 			p.recordGaps[sw] = append(p.recordGaps[sw], period{p.findLastReported(sw, at), at})
 		}
+	case scenario.UplinkDown, scenario.RadioDown, scenario.ControllerKill:
+		silence := period{at, at + cmp.Or(scenario.Seconds(event.ForS), forever)}
+		for _, sw := range event.ResolveSwitches(p.Model) {
+			if p.mayOverflow(sw, silence) {
+				p.recordGaps[sw] = append(p.recordGaps[sw], silence)
+			}
+		}
 	case scenario.IndicatorFail, scenario.ProtectionFail:
 		for _, sw := range event.ResolveSwitches(p.Model) {
+			for _, near := range p.listNearFeeders(p.Model.Switches[sw].Feeder) {
+				p.hasFailedIndicator[near] = p.hasFailedIndicator[near] || event.Type == scenario.IndicatorFail
+			}
 			p.addAmbiguity(at, p.Model.Switches[sw].Feeder)
 		}
 	case scenario.ReplicaPause, scenario.ControllerPause:
@@ -99,9 +113,12 @@ func (p *plant) addFailure(at time.Duration, event *scenario.Event) {
 			p.undated = append(p.undated, period{at, at + scenario.Seconds(event.ForS)})
 		}
 	case scenario.ClockSkew:
-		isElection := func(entry virtual.CommittedEntry) bool { return len(entry.Data) == 0 && entry.AppliedAt > 0 }
-		if event.JumpS != 0 && slices.ContainsFunc(p.Log.Entries, isElection) {
-			p.undated = append(p.undated, period{0, forever})
+		beginsTerm := func(entry virtual.CommittedEntry) bool {
+			return len(entry.Data) == 0 && entry.AppliedAt > 0 || entry.Model != p.Model
+		}
+		isBrief := event.ForS != 0 && scenario.Seconds(event.ForS) < settlingTime
+		if event.JumpS != 0 && (isBrief || slices.ContainsFunc(p.Log.Entries, beginsTerm)) {
+			p.undated = append(p.undated, period{-forever, forever})
 		}
 	case scenario.ModelEdit:
 		if event.Bus != "" {
@@ -111,6 +128,15 @@ func (p *plant) addFailure(at time.Duration, event *scenario.Event) {
 			p.recordGaps[sw] = append(p.recordGaps[sw], period{p.findLastReported(sw, at), forever})
 		}
 	}
+}
+
+// mayOverflow reports that a side of sw has had so many outages in silence that sw may have dropped events.
+func (p *plant) mayOverflow(sw grid.SwitchIndex, silence period) bool {
+	const eventsPerOutage = 3 // Its loss, its return, and a move or a passage.
+	return slices.ContainsFunc(p.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool {
+		outages := slices.DeleteFunc(slices.Clone(p.outages[side]), func(own period) bool { return !own.overlaps(silence) })
+		return eventsPerOutage*len(outages) > switchio.RetainedEventCount
+	})
 }
 
 func (p *plant) addWrite(sentAt, answeredAt time.Duration, event *scenario.Event) {

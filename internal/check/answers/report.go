@@ -152,6 +152,7 @@ func (c *checker) checkShownFaults(rows [][]*report.Row, tolerance time.Duration
 		window := period{shown.ShownAt, shown.ShownAt + reportTimeout}
 		if c.laterals.Contains(segment) || !c.faults[segment].covers(window) ||
 			!c.isKnown(segment, window, window.end) || c.marks.overlaps(period{0, window.end}) ||
+			c.hasFailedIndicator[c.Model.Segments[segment].Feeder] || c.undated.covers(period{0, c.end}) ||
 			c.mayCollapseHideFault(segment, window) {
 			continue
 		}
@@ -204,12 +205,14 @@ func (c *checker) checkIncidents(rows [][]*report.Row, tolerance time.Duration) 
 				(expected.Start-incident.Start).Abs() < tolerance &&
 				!slices.ContainsFunc(expectedRows[segment], func(row *report.Row) bool { return row != expected && isNear(row) })
 			for _, row := range rows[segment] {
-				if isNear(row) && !slices.Contains(ids, row.Incident) {
+				if isNear(row) && row.Start > window.start && !slices.Contains(ids, row.Incident) {
 					ids = append(ids, row.Incident)
 				}
 			}
 		}
-		if !isComparable || faultCount > 1 || !c.isAlone(incident, tolerance) {
+		isTransfer := slices.ContainsFunc(c.listChanges(period{incident.Start, incident.Start}),
+			func(change *trace.Record) bool { return change.Cause == trace.CauseCommand })
+		if !isComparable || isTransfer || faultCount > 1 || !c.isAlone(incident, tolerance) {
 			continue
 		}
 		if c.ComparedCounts["incidents"]++; len(ids) != 1 || ids[0] == 0 {

@@ -59,6 +59,13 @@ func (s statement) expectFault(segments []grid.SegmentIndex) {
 			window.start = outage.start - ambiguityTime
 		}
 	}
+	for _, segment := range slices.Clone(segments) { // The rest of its zone may be listed a moment later.
+		for _, sw := range s.Model.Segments[segment].Switches {
+			if device := &s.Model.Switches[sw]; !device.Remote && !s.laterals.ContainsSwitch(device) {
+				segments = append(segments, device.Across(segment))
+			}
+		}
+	}
 	if s.canLocateFaults(segments, window, s.at) {
 		s.expect(s.hadFault(segments, window), "none of its segments has had a fault")
 	}

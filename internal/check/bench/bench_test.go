@@ -140,10 +140,14 @@ func TestLeaderTimingsReachTheReport(t *testing.T) {
 	model, played, err := workload.Generate(nil, 1)
 	check(t, err)
 	run := Run{Model: model, Scenario: played}
-	simulated, err := virtual.Run(t.Context(), model, played, virtual.Options{Seed: 1, Log: &run.Log, OmitDebugLog: true})
+	simulated, err := virtual.Run(t.Context(), model, played,
+		virtual.Options{Seed: 1, Log: &run.Log, OmitDebugLog: true, RecordsLog: true})
 	check(t, err)
-	run.Records, run.Radio = simulated.Records, simulated.Radio
+	run.Records, run.Radio, run.Committed = simulated.Records, simulated.Radio, simulated.Log
 	result, summary := run.AnalyzeTrace()
+	if percent, isMeasured := result.Metrics[metricReportError]; !isMeasured || percent > 1 {
+		t.Errorf("the metrics are %v, expected a %s of at most 1", result.Metrics, metricReportError)
+	}
 	for name, expected := range map[string]float64{
 		metricRestoreP50: summary.RestoreS.P50, metricRestoreP99: summary.RestoreS.P99,
 		metricOutageP50: summary.OutageS.P50, metricIsolateP99: summary.IsolateLocatedS.P99,

@@ -31,6 +31,9 @@ func PrintReport(output io.Writer, workload *Workload, results []*Result, pool *
 		for _, violation := range listed[:min(len(listed), listedCount)] {
 			fmt.Fprintf(w, "VIOLATION, seed %d: %v\n", result.Seed, violation)
 		}
+		for _, falsehood := range result.WrongAnswers[:min(len(result.WrongAnswers), listedCount)] {
+			fmt.Fprintf(w, "WRONG ANSWER, seed %d: %s\n", result.Seed, falsehood)
+		}
 	}
 	printVerdict(w, workload, results, pool)
 	return w.Flush()
