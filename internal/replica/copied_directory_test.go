@@ -31,6 +31,38 @@ func startSplitGroup(t *testing.T) *splitGroup {
 		second.stores[index] = store.Clone()
 		second.restartReplica(index)
 	}
+	return joinSplitGroup(r, second)
+}
+
+// startSplitGroupAfterProof has both peers prove the copy while the original is cut off, so no restart skips terms.
+// With isCopyOld, the copy precedes restarts of the original, and both peers restart as it starts.
+func startSplitGroupAfterProof(t *testing.T, isCopyOld bool) *splitGroup {
+	r := prepareRollback(t, 0)
+	if r.suspended = -1; isCopyOld {
+		for range 3 {
+			r.restartReplica(r.follower)
+			r.advanceTime(time.Second)
+		}
+		r.acknowledgeWrite(&fenmarkv1.SetClosingStoppedRequest{})
+		r.restartReplica(r.leader)
+		r.restartReplica(r.lagging)
+	}
+	original, originalStore, pausedAt := r.replicas[r.follower], r.stores[r.follower], r.now
+	r.stores[r.follower] = r.oldStore
+	r.restartReplica(r.follower)
+	if r.advanceTime(6 * time.Second); r.requireLeader() == r.lagging {
+		r.leader, r.lagging = r.lagging, r.leader
+	}
+	second := &modelGroup{
+		t: t, now: r.now, initial: r.initial, field: r.field, suspended: r.leader, isolated: -1, lastID: 1000,
+		responses: map[uint64]replica.Response{}, replicas: r.replicas, stores: r.stores,
+	}
+	r.replicas[r.follower], r.stores[r.follower], r.clockLags[r.follower] = original, originalStore, r.now-pausedAt
+	r.suspended = r.lagging
+	return joinSplitGroup(r, second)
+}
+
+func joinSplitGroup(r rollback, second *modelGroup) *splitGroup {
 	s := &splitGroup{rollback: r, second: second}
 	forwardTo := func(g *modelGroup) func(fieldlink.Datagram) {
 		return func(datagram fieldlink.Datagram) {
@@ -78,8 +110,8 @@ func (s *splitGroup) placeTag(g *modelGroup, bus string) bool {
 // before they hear its leader.
 func (s *splitGroup) acknowledgeTagInWindow() {
 	for end := s.now + 10*time.Second; s.now < end && !s.isSecondCutOff; s.advanceBoth(time.Millisecond) {
-		s.isSecondCutOff = s.second.replicas[s.follower].Status().Leader >= 0 ||
-			s.second.replicas[s.lagging].Status().Leader >= 0
+		s.isSecondCutOff = s.second.replicas[s.follower].Status().Leader == s.follower ||
+			s.second.replicas[s.lagging].Status().Leader == s.lagging
 	}
 	s.advanceBoth(100 * time.Millisecond)
 	s.second.requireLeader()
@@ -208,5 +240,24 @@ func TestMajorityWithACopyKeepsItsWritesOnceItHoldsTheWitnesses(t *testing.T) {
 	}
 	if s.placeTag(s.modelGroup, "b2") {
 		t.Error("the first majority acknowledges a write in a log that lacks the tag")
+	}
+}
+
+// The second majority is out of contact with the field from its election until the first has had its chance.
+func TestCopyThatBothPeersHaveProvedLosesNoAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	for _, isCopyOld := range []bool{false, true} {
+		s := startSplitGroupAfterProof(t, isCopyOld)
+		s.acknowledgeTagInWindow()
+		if s.placeTag(s.second, "b3") {
+			t.Errorf("the second majority acknowledges a write without the tag, with isCopyOld %t", isCopyOld)
+		}
+		s.moveToFirstGroup(s.lagging)
+		s.moveToFirstGroup(s.follower)
+		s.restartReplica(s.leader)
+		s.advanceTime(20 * time.Second)
+		if s.replicas[s.leader].Status().DiscardedIndex != 0 {
+			t.Errorf("the holder has discarded the acknowledged tag, with isCopyOld %t", isCopyOld)
+		}
 	}
 }

@@ -105,9 +105,9 @@ func (n *Node) startWrite() {
 }
 
 func (n *Node) buildUpdate() Update {
-	writeCounts := make([]uint64, n.config.Count)
+	writeCounts, incarnations := make([]uint64, n.config.Count), make([]uint64, n.config.Count)
 	for replica := range writeCounts {
-		writeCounts[replica] = n.peers[replica].writeCount
+		writeCounts[replica], incarnations[replica] = n.peers[replica].writeCount, n.peers[replica].incarnation
 	}
 	writeCounts[n.config.Index] = max(writeCounts[n.config.Index]+1, n.disk.minWriteCount)
 	return Update{
@@ -118,6 +118,7 @@ func (n *Node) buildUpdate() Update {
 			Irreplaceable: &StoredPosition{Term: n.log.irreplaceable.term, Index: n.log.irreplaceable.index},
 			LostEntries:   n.divergence.lostEntries, ReplacedBy: n.recovery.replacedBy,
 			WrittenFormat: n.upgrade.writtenFormat, Memberships: n.log.memberships,
+			Incarnations: incarnations,
 		},
 		SetAside:         n.disk.setAside,
 		Snapshot:         n.disk.snapshot,

@@ -212,6 +212,7 @@ type Node struct {
 	// snapshotSkips accompanied the last snapshot that Raft accepted.
 	snapshotSkips skipList
 	nextIndex     uint64
+	hasOtherBoot  bool // skipPastOtherBoot is due
 	hasInput      bool // the next Flush has work
 	status        Status
 	outbox        []Message
@@ -272,7 +273,12 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 		n.reportHistoryConflict("store", entryID{position{lost.Term, lost.Index}, lost.History})
 	}
 	n.upgrade.writtenFormat = contents.State.WrittenFormat
-	n.chooseIncarnation(0)
+	if contents.State.Commit >= config.ResumedIndex { // Otherwise they are those of an earlier group.
+		for replica, incarnation := range contents.State.Incarnations {
+			n.peers[replica].incarnation = incarnation
+		}
+	}
+	n.chooseIncarnation(n.peers[config.Index].incarnation)
 	n.election = election{lastLeader: config.Count - 1, leaderHeardAt: longAgo, termStartedAt: longAgo}
 	n.startRecovery(contents)
 	n.restartRaft()

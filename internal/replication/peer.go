@@ -16,7 +16,7 @@ type peer struct {
 	// term.
 	missedTerm uint64
 	// incarnation identifies a boot: a counter in the high half, random bits in the
-	// low half. It needs no disk: a replica raises its own past any that it hears of.
+	// low half. A replica raises its own past the stored one, and past any that it hears of.
 	incarnation uint64
 	// writeCount is the highest count of durable writes that the replica announced.
 	writeCount uint64
@@ -89,12 +89,12 @@ func (n *Node) mergeVectors(envelope *replicationpb.Envelope) {
 		p := &n.peers[replica]
 		incarnation, writeCount := envelope.Incarnations[replica], envelope.WriteCounts[replica]
 		if replica == n.config.Index {
-			if incarnation > p.incarnation {
-				n.chooseIncarnation(incarnation)
-				n.restartProbing()
-			}
 			if writeCount > max(p.writeCount, n.disk.minWriteCount) {
 				n.handleRollback(writeCount)
+			}
+			if incarnation > p.incarnation {
+				n.chooseIncarnation(incarnation)
+				n.handleOtherBoot()
 			}
 			continue
 		}
@@ -104,6 +104,25 @@ func (n *Node) mergeVectors(envelope *replicationpb.Envelope) {
 			n.forgetEarlierBoot(replica)
 		}
 	}
+}
+
+// handleOtherBoot runs when a peer knows a higher incarnation of this replica. That boot may be a copy of its directory,
+// which has made promises since this one joined.
+func (n *Node) handleOtherBoot() {
+	if n.restartProbing(); n.recovery.hasJoined {
+		n.counters["other_boot_detected"]++
+		n.logger.Warn("a peer knows another boot of this replica; a copy of its directory may be running")
+		n.hasOtherBoot = true
+		n.restartRaft()
+	}
+}
+
+// skipPastOtherBoot takes the term of the first Raft message after handleOtherBoot, since this replica's own may lag
+// by a skip. The new skip tells the entries of its next majority from those of the other boot's.
+func (n *Node) skipPastOtherBoot(peerTerm uint64) {
+	n.hasOtherBoot, n.recovery.provedFrom = false, max(n.recovery.provedFrom, n.now+unprovedPeriod)
+	n.log.term, n.log.vote, n.disk.isDirty = n.drawTermAfter(peerTerm), toRaftID(n.config.Index), true
+	n.restartRaft()
 }
 
 func (n *Node) forgetEarlierBoot(replica int) {

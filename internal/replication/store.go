@@ -47,6 +47,8 @@ type State struct {
 	ReplacedBy *Witness `json:"replaced_by,omitempty"`
 	// Memberships lists the changes of the group. The Entry of each has no Data.
 	Memberships []Membership `json:"memberships,omitempty"`
+	// Incarnations has, per replica, the highest one seen. So a later boot, even on an old disk, gets a higher one.
+	Incarnations []uint64 `json:"incarnations,omitempty"`
 	// WriteCounts has, per replica, the highest count of durable writes seen.
 	// Its length is Config.Count, and 0 in an empty store.
 	WriteCounts []uint64 `json:"write_counts"`

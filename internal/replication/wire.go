@@ -89,6 +89,10 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 		n.counters["malformed_message"]++
 		return
 	}
+	if n.hasOtherBoot {
+		n.skipPastOtherBoot(message.GetTerm())
+		return
+	}
 	sender := &n.peers[from]
 	switch kind := message.GetType(); kind {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
