@@ -17,6 +17,7 @@ import (
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 const (
@@ -152,9 +153,13 @@ func parseSurvivorLog(index int, data []byte) (*cluster.Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	if format := state.PeekFormat(log.Data); format < state.Format {
+	var snapshot statepb.Entry // state.Decode would convert its format.
+	if err := snapshot.UnmarshalVT(log.Data); err != nil {
+		return nil, fmt.Errorf("no takeover: the log of replica %d: %w", index, err)
+	}
+	if snapshot.Format < state.Format {
 		return nil, fmt.Errorf("no takeover: replica %d runs a release of format %d, and this command writes format "+
-			"%d; upgrade that replica, and repeat the command", index, format, state.Format)
+			"%d; upgrade that replica, and repeat the command", index, snapshot.Format, state.Format)
 	}
 	return log, nil
 }

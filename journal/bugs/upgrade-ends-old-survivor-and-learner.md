@@ -7,6 +7,8 @@
 **Fix.** The takeover refuses, before any change, a survivor whose exported log has an earlier format. A leader that has written the new format sends an old learner only heartbeats.
 That learner refuses queries, and its status says `upgrade due`.
 
+**Failed attempt.** The first check read the format as an entry's first field, which in a snapshot it is not. Only the run with the earlier programs showed that.
+
 **Cost.** A takeover in mid-upgrade needs the old survivors upgraded first.
 
 **What remains.** An old survivor with an empty log shows no format, and exits with an error that names it. It has no data to lose.
