@@ -54,6 +54,12 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - The full `ice-days` of seed 1 had 13 wrong answers at `1191b0d6`, which are not traced. In its short form, a lateral incident once omitted the fuse that had blown.
 - One real run's history showed a dead trunk segment as supplied for 27 s, and another logged one loss of a source as two.
 - When two sources return together, the one that reports first can take the utility's allowance for load of a low priority.
+- For 4 to 7 s after a restore during a large outage, `ListOutages` omitted up to 17% of the dead segments instead of listing them as unknown, in three runs on a loaded machine.
+- In one loss of 1,000 feeders on a loaded machine, a whole feeder became held. The plant may have sensed late.
+- One outage row, of a lateral behind an open mark on a faulted trunk, had no cause and advised to wait for 32 s. After a report of a found fault behind a recloser with no controller, one run listed the healthy segment upstream as `faulted`. Neither repeated on a small network.
+- After a crew's open in a first dead time, automation opens a `start` switch behind it, and the audit reports `close_onto_fault`. That looks like a false alarm. One other audit says that a breaker could reclose onto a confirmed tag behind a blown fuse. Neither is traced.
+- At `7a77a582`, with an order on a manual tie, a loss of the neighbour's source 30 ms after a trip leaves an upstream zone `unproved`. `d5d803f5` restores it.
+- At `bd396925`, with `--ordinary --practices --with fuses,tags,reclosing`, seed 610000111 lists a healthy segment as `faulted`, and 610000174 holds one needlessly.
 
 These seeds of `--ordinary --practices` were traced near `a0c9903a`, and are not fixed:
 
@@ -71,6 +77,7 @@ These seeds of `--ordinary --practices` were traced near `a0c9903a`, and are not
 
 None of these was reproduced, and none has a test.
 
+- With a replica down and silent witnesses, every replica drops the events that await their securing once they exceed [the limit](bugs/model-change-in-grid-loss-drops-history.md).
 - Fault location judges a late report by the indicator mark and the equipment of its time. Lateral incidents, the inference of a silent switch's trip and an outage's origin use that mark too,
   but take `latched_flags`, `fuse_saving` and protection from the present model. A good mark or a model change that `ec8eac45` logged has no time.
 - A [lockout by hand](bugs/lockout-by-hand-is-not-held.md) in a dead time that no leader hears is not held if the recloser's record begins with a return of voltage within `reset_s`.
