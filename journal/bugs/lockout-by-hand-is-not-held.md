@@ -19,3 +19,6 @@ One that begins with a return of voltage may be the close itself, and still expl
 **Cost.** A device with fewer shots than its `reclose_s` is held at every lockout.
 
 **Test.** `TestLockoutByHandIsHeld`, `TestLockoutByHandHoldsWhatTheGrantsHaveCutOffSince` and `TestExplainedLockoutIsNotHeld` in `internal/supervisor/execute/observe`.
+
+**An unconfirmed block.** In seed 611002435 of `--ordinary --practices`, a tag's block was logged just after the lockout, and counted as its cause. Now only a confirmed block or the status explains a lockout.
+A lockout that a block did cause is held if it is first heard while that block is being ended. The case `lockout-by-hand-precedes-block` failed in 2 of 11 runs, and now in none.

@@ -101,7 +101,7 @@ func (o *Observer) findUnexplainedLockout(
 ) (loadSide grid.Side, isUnexplained bool) {
 	record, events := o.Draft.Switch(sw), o.Draft.Observation(sw).Events
 	if status.Equipment.Reclose != switchio.RecloseLockedOut || status.Equipment.RecloseBlocked || !record.Tripped ||
-		record.Held || record.Pending != nil || record.RecloseBlock != nil {
+		record.Held || record.Pending != nil || record.RecloseBlock.GetConfirmed() {
 		return grid.From, false
 	}
 	deadTimeStart, hasShot := o.FindUnusedShot(sw)
