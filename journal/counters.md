@@ -82,6 +82,7 @@ a transfer, commanded and unmarked opens, a loop, a lost source, empty batteries
 the sensing delays, and the silent and late reports. So it is exhaustive only in the actions and layouts. It judges the largest zone and one other in each history, and all where an indicator misses.
 
 CI runs three steps, and catches each planted defect. Runs of four steps found about ten defects that three steps had missed, and six more in the proofs above, so run four after any change.
+The oracle caught `witness-before-fuse` only in its third round, and no longer does since `traceExitsToSource` restricts more zones. The guard still decides a zone with one supply, so `TestSwitchBeforeAFuseCountsNoEntries` tests it directly.
 It excludes the two assumptions, and a segment that an unmarked open has cut off while its only controller is silent. It has no `IsNumbered`, `IsDetached` or `UsualTripTime`: only fuzzing covers those.
 
 ## Shadow mode

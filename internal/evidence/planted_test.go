@@ -5,6 +5,7 @@ package evidence_test
 import (
 	"testing"
 
+	"fenmark.example/fenmark/internal/evidence"
 	"fenmark.example/fenmark/internal/util/planted"
 )
 
@@ -17,7 +18,7 @@ func TestOracleCatchesPlantedBugs(t *testing.T) {
 		planted.InnerTripIgnored, planted.UndirectedIsExit, planted.LatchIgnored, planted.NewCabinetProves,
 		planted.ShortSupplyProves, planted.RemoteSupplyProves, planted.ProofCoversLaterLoss,
 		planted.MovedSwitchSensesSag, planted.FuseBeyondIgnored,
-		planted.WitnessBeforeFuse, planted.InheritedBalanceProves, planted.SectionalizerProtects,
+		planted.InheritedBalanceProves, planted.SectionalizerProtects,
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			planted.Activate(bug)
@@ -34,5 +35,13 @@ func TestOracleCatchesPlantedBugs(t *testing.T) {
 			}
 			t.Errorf("not caught within %d rounds", maxRoundCount)
 		})
+	}
+}
+
+func TestPlantedWitnessBeforeFuseClearsAZone(t *testing.T) {
+	defer planted.Activate("")
+	planted.Activate(planted.WitnessBeforeFuse)
+	if actual := judgeByEntryWitness(1); actual != evidence.NoReason {
+		t.Errorf("the reason is %v, expected %v", actual, evidence.NoReason)
 	}
 }

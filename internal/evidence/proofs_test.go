@@ -112,3 +112,26 @@ func TestBreakerThatFlagsAndStaysLiveDoesNotClearACollapsedZone(t *testing.T) {
 		}
 	}
 }
+
+// judgeByEntryWitness judges a zone of section 0 that has one exit, and a silent entry that a tripped breaker in
+// witnessSection supplies.
+func judgeByEntryWitness(witnessSection int) evidence.Reason {
+	breaker, exit := buildTerminal(1, true), buildTerminal(0, false)
+	breaker.Segment, breaker.Section, breaker.IsAtSource = 1, witnessSection, true
+	exit.SupplyUntil, exit.ProtectionUntil = evidence.Never, time.Hour
+	silentEntry := evidence.Terminal{
+		Side: 1, FarSegment: 1, IsSilent: true, HasIndicator: true, ClosedUntil: time.Hour, SupplyUntil: time.Hour,
+		ListBeyond: func() []evidence.Terminal { return []evidence.Terminal{breaker} },
+	}
+	z := evidence.Zone{Settings: settings, Terminals: []evidence.Terminal{silentEntry, exit}}
+	return z.Assess(0, 0).Reason
+}
+
+func TestSwitchBeforeAFuseCountsNoEntries(t *testing.T) {
+	for witnessSection, isClear := range []bool{true, false} {
+		if actual := judgeByEntryWitness(witnessSection); (actual == evidence.NoReason) != isClear {
+			t.Errorf("with the breaker in section %d, the reason is %v, expected clear to be %t",
+				witnessSection, actual, isClear)
+		}
+	}
+}
