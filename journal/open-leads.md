@@ -19,6 +19,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - At `e2f1adbd`, a close overloads an element in the seeds 42001961, 42003741, 42004358 and 46000986 of `--ordinary --practices`. None is traced.
 - On real processes, `GetFeeder` showed a blown fuse's lateral as live for over 5 s around a failure, and one history event said "energized under a tag" for a supply that preceded the tag ([last check](last-check.md)).
 - All three runs of `soak --ordinary` in that check stranded load, and in one, two blocks of reclosing outlasted their tags by 25 and 27 s. The soak's check of approvals ignores that a return to normal replaces one.
+- At `10bd9a5b`, `soak --ordinary --feeders 30 --duration 4m` strands nothing with the seeds 614001 and 614002. Each still ends one to three blocks of reclosing late, just after a replica's disk was rolled back or damaged. That is not traced.
 - At `a1110f01`, 177 of the 200,000 default seeds from 61000001 failed, and 152 of those restored late or stranded load. The five unsafe ones have cases, and fail at `4c09f4e0` too. These have none, and are not traced:
 
   | failure | seeds |
@@ -43,7 +44,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - A failover in a reclosing sequence can strand load.
 - Each new leader keeps a finished plan's block for the longest close delay again. With two failovers, seed 610000488 of `--ordinary --practices --with fuses,tags,reclosing` at `4c6a9934` blocks a recloser for 19 s after its close.
   In 610000565, the controllers behind a blown fuse isolate nothing while there is no leader. [Stranded seeds](stranded-seeds.md) sorts further ones.
-- `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. The cause is not known. One run also kept two blocks over 10 s after an election on old disks.
+- `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. [One cause](bugs/takeover-strands-every-outage.md) is fixed, and that seed was not run again. One run also kept two blocks over 10 s after an election on old disks.
 - In one start at 25,000 feeders, with an unproved first election and a hung replica, four controllers stayed silent for up to 96 s, so the cluster did not become ready.
 - At `42aafbcb`, `grid-return` at 25,000 feeders shows 797 plans as applied late, and `hurricane-full` 33. The last 1% of the breakers take 35 s ([measurements](full-size-runs.md)). None of that is traced.
 - At `9178d380`, seed 99100138 of `--ordinary --practices --with small-thresholds` clears a shown fault on a lateral until the trip's report, as `early-open-mark-of-fuse-clears-fault` does. With `--devices dnp3 --ordinary --practices`, 79000033 has a wrong estimate and 79000005 clears a shown fault. Those two are not traced.

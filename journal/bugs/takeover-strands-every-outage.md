@@ -16,6 +16,7 @@
     A gap, a new cabinet or a silent controller prevents the proof, and each switch with no controller counts as closed.
   - No time is recorded if the log holds an unverified switch, or the segment already has such an assumption, and a later conflict deletes it. Older data has none. The whole outage must then be covered, as before.
 - **Failed attempt.** My first version read only the stored commit index, which the log that a running replica exports for a takeover lacks. The tests passed, and the soak's seed showed no such time.
+- **Measured.** `soak --ordinary --feeders 30 --duration 4m --seed 614001` stranded 1,826 kW before, and none after. Seed 614002 stranded none after. Each ran once, on a loaded machine.
 - **Cost.** One field in the record of each segment that is dead at a restore.
 - **Not covered.** A segment beside a silent switch or an empty battery still needs a line test, or a repair report from after the lost commands have expired.
 - **Tests.** `TestRecordsSinceTheBackupRefuteALostLineTest`, `TestLineTestThatFailedAfterTheBackupIsNotRefuted` and `TestOfflineBackupDatesALossFromItsLastCommittedEntry`.
