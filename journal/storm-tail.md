@@ -1,6 +1,6 @@
 # What leaves healthy load dead in a storm, and why p99 misses 75 s
 
-All storms here were simulated at `d5d803f5`, on seeds that no earlier work had used. The machine was overloaded, so there are fewer runs than a pooled figure needs.
+Unless stated, the storms here were simulated at `d5d803f5`, on seeds that no earlier work had used. The machine was overloaded, so there are fewer runs than a pooled figure needs.
 
 ## What breaks promises
 
@@ -12,6 +12,7 @@ All storms here were simulated at `d5d803f5`, on seeds that no earlier work had 
 | | | | A wrong verdict: 1 incident, 8 segments | 6,264 | [Open](bugs/trip-after-reclose-faults-healthy-zone.md) |
 | `no-line-tests` | 8, 613001 | 0 | | | |
 | `protective-line-tests` | 2, 613001 | 0 | | | |
+| `grid-loss`, 100 feeders, near `200c74b0` | 3, 617001 | 0 | | | |
 | `soak --ordinary`, 30 feeders, real | 1, 614001 | 1 | A takeover assumes a failed line test: 2 incidents, 10 segments | | [Fixed](bugs/takeover-strands-every-outage.md) |
 
 ## The tail
