@@ -69,7 +69,7 @@ A second build lacked eight exemptions. It played their own cases, and 700 seeds
 
 | options after `--ordinary --practices` | seed | failure |
 | --- | --- | --- |
-| `--with fuses,crews,late-datagrams,batteries` at `f702291b` | 612000374 | A crew closes a tie onto a fault beside a tag. A recloser tests its shot against that tag 2.5 s later, before its block arrives. Shrunk, it fails 4 of 13 runs, as at `d5d803f5`. |
+| `--with fuses,crews,late-datagrams,batteries` at `f702291b` | 612000374 | A crew closes a tie onto a fault beside a tag. A recloser tests its shot against that tag 2.5 s later, before its block arrives. Shrunk, it fails 4 of 13 runs, as at `d5d803f5`: the case `crew-tie-exposes-tag-to-reclose`. |
 | The same | 612000079, 612000440 | A failed test omits a segment that it reached: around a lost source, and under an order. |
 | The same | 612000621 | A failover raises a restriction, after a close by hand onto a fault. |
 | `--with reclosing` at `b226f730` | 611001586 | A shown fault is cleared after an open and a close by hand that are both marked late. |
