@@ -73,6 +73,7 @@ func TestAvoidedMinutesDoNotExceedThePeriod(t *testing.T) {
 func TestLateInterruptionAcrossAModelChangeIsCounted(t *testing.T) {
 	f, dead := createRecorder(t, 0), []*statepb.Segment{{Index: 3, Dead: true, Incident: 1, DeadSinceWallMs: originMS}}
 	f.publishEntry(1, &statepb.Entry{WallMs: originMS, Segments: dead})
+	check(t, f.saveEvents()) // The recorder reads its first model only now.
 	next, err := grid.Parse("next", []byte(strings.Replace(networkText, `"customers": 10`, `"customers": 11`, 1)))
 	check(t, err)
 	f.Model = next

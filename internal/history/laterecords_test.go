@@ -129,6 +129,7 @@ func TestStartOfAnOutageThatAPauseHasDatedEarlyIsCorrected(t *testing.T) {
 func TestCorrectionWithdrawsThePartBeforeAModelChange(t *testing.T) {
 	f, dead := createRecorder(t, 0), []*statepb.Segment{{Index: 3, Dead: true, Incident: 1, DeadSinceWallMs: originMS}}
 	f.publishEntry(1, &statepb.Entry{WallMs: originMS, Segments: dead})
+	check(t, f.saveEvents()) // The recorder reads its first model only now.
 	next, err := grid.Parse("next", []byte(strings.Replace(networkText, `"customers": 10`, `"customers": 11`, 1)))
 	check(t, err)
 	f.Model = next
@@ -155,6 +156,13 @@ func TestModelChangeInATrunkOutageKeepsTheInterruptionOfABlownFuse(t *testing.T)
 	}
 	for name, later := range map[string][]*statepb.Entry{
 		"found during that outage": {{WallMs: originMS + 360_000, Segments: newDead(2, 300, 100)}},
+		"found after a correction of it": {
+			{WallMs: originMS + 400_000, Segments: []*statepb.Segment{{Index: 3}}, OutageCorrections: []*statepb.OutageCorrection{
+				{Segment: 3, Refutes: true, RecordCount: 1},
+				{Segment: 3, Incident: 2, StartWallMs: originMS + 298_000, EndWallMs: originMS + 399_000, RecordCount: 1},
+			}},
+			{WallMs: originMS + 500_000, Segments: newDead(1, 500, 100)},
+		},
 		"found after it": {
 			{WallMs: originMS + 400_000, Segments: []*statepb.Segment{{Index: 3}}},
 			{WallMs: originMS + 500_000, Segments: newDead(1, 500, 100)},
@@ -162,6 +170,7 @@ func TestModelChangeInATrunkOutageKeepsTheInterruptionOfABlownFuse(t *testing.T)
 	} {
 		f := createRecorder(t, 0)
 		f.publishEntry(1, &statepb.Entry{WallMs: originMS + 300_000, Segments: newDead(2, 300, 300)})
+		check(t, f.saveEvents()) // The recorder reads its first model only now.
 		next, err := grid.Parse("next", []byte(strings.Replace(networkText, `"customers": 10`, `"customers": 11`, 1)))
 		check(t, err)
 		f.Model = next

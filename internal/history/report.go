@@ -168,9 +168,13 @@ func (c *collector) addEarlierPart(event *fenmarkv1.Event) {
 		c.laterParts, c.predecessorCounts, c.redatedParts = map[string]int{}, map[string]int{}, map[string]redatedPart{}
 		for i := c.firstUncut; i < len(c.Interruptions); i++ {
 			if later := &c.Interruptions[i]; later.Start <= at && (later.IsOpen || later.End >= at) {
-				if c.laterParts[later.Segment] = i; i >= c.loggedCounts[later.Segment] {
-					cutEarlierPart(later, at)
-				}
+				c.laterParts[later.Segment] = i
+			}
+		}
+		// Only the first that the log has continues the revised outage. A blown fuse's, which is found later, stays whole.
+		for segment, i := range c.laterParts {
+			if i >= c.loggedCounts[segment] {
+				cutEarlierPart(&c.Interruptions[i], at)
 			}
 		}
 		c.revisionVersion, c.firstUncut = event.Version, len(c.Interruptions)
