@@ -40,6 +40,7 @@ It replaces rule 3, and needs neither a stored field nor a second sync.
 So only a resume, a restore or a takeover discards the write.
 
 **Result.** The tester's 18 runs lost no write. In 7 the copy's majority had acknowledged writes, and the cluster waited for the restore that [the status named](deadlocks-named-no-way-out.md), which kept them all.
+With the next fix too, 18 more runs lost none, and 4 needed that restore. Those runs use a copy of the script that follows the status, since the original takes a wait for a failure.
 
 **Cost.** After an unproved election, a replica with a skipped write waits for a round trip to the witnesses, unless the leader has secured an entry. With the radio down too, it stays out, and nothing is acknowledged.
 Of 400 fuzzed seeds with failures of replicas, lost disks and unseen rollbacks, none failed before or after.

@@ -9,6 +9,9 @@ That learner refuses queries, and its status says `upgrade due`.
 
 **Failed attempt.** The first check read the format as an entry's first field, which in a snapshot it is not. Only the run with the earlier programs showed that.
 
+**On real processes.** A rolling upgrade of three voters and a learner from `ec8eac45`, under writes and with two faults, kept all 113 acknowledged tags, and the learner ran throughout.
+A takeover with two old survivors was refused, and succeeded after their upgrade. Each ran once.
+
 **Cost.** A takeover in mid-upgrade needs the old survivors upgraded first.
 
 **What remains.** An old survivor with an empty log shows no format, and exits with an error that names it. It has no data to lose.
