@@ -68,10 +68,11 @@ These seeds of `--ordinary --practices` were traced near `a0c9903a`, and are not
 | --- | --- |
 | 52000477 | The estimate takes a silent, closed recloser as open. A crew has closed a silent tie, so the current that `hasOnlyTrip` ascribes to that recloser left through the tie. |
 | 52000292, 5801108 | A late examination lowers a lateral's need of a line test, with no new report. No wrong move followed. |
-| 5801419 | A doubtful segment rises to in zone with no new report. |
+| 5801419, and 54000076 at `bab82f55` | A restriction rises with no new report. The second seed is not traced. |
 | 5800022 | A failed test's certain extent is too large if a crew opens a switch before its order is logged. |
 | 5801077, 610000096 | A grant opens a `start` switch in a first dead time, in a loop with no majority or after an open by hand further up. |
 | 610000237 | The estimate briefly excludes a grant's open. |
+| 5812078, a default seed | The audit reports an operator's probe as a test against a located fault. A crew opens a manual switch of that zone while the probe travels, which is probably why. |
 | 5801219 | The audit takes a reclose from the backfed bus of a lost source as a dead close. |
 
 ## From reading the code
