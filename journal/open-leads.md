@@ -50,9 +50,9 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - At `9178d380`, seed 99100138 of `--ordinary --practices --with small-thresholds` clears a shown fault on a lateral until the trip's report, as `early-open-mark-of-fuse-clears-fault` does. With `--devices dnp3 --ordinary --practices`, 79000033 has a wrong estimate and 79000005 clears a shown fault. Those two are not traced.
 - Seed 88200032 with `--with small-thresholds` never restores a segment after two faults and an order. Its case fails at `8cbb2449` too.
 - Over DNP3, a dip of the source within 1.5 s of a fault left healthy load dead on about half of 25 feeders, mostly as `unproved`.
-- Near `31fcfeef`, with `--ordinary --practices --devices dnp3`, seed 20139 lists a live lateral as behind a blown fuse, and in seed 20033 a correction withdraws a true interruption of 15 s. Neither is traced.
+- Near `31fcfeef`, with `--ordinary --practices --devices dnp3`, a correction in seed 20033 withdraws a true interruption of 15 s. It is not traced.
 - With `--ordinary --practices --with fuses,tags,reclosing`, seed 610000413 ends 5% above a feeder's rating with no alarm. The controller of its breaker, the only meter there, is down.
-- The full `ice-days` of seed 1 had 13 wrong answers at `1191b0d6`, which are not traced. In its short form, a lateral incident once omitted the fuse that had blown.
+- The full `ice-days` of seed 1 had 13 wrong answers. Its first 50,000 s have eight: two live laterals, `f3-b98` and `f33-b107`, that are listed as faulted after a reclosing sequence, and six segments of `f41` whose interruption of 0.8 s lasts 8 s. In its short form, a lateral incident once omitted the fuse that had blown.
 - One real run's history showed a dead trunk segment as supplied for 27 s, and another logged one loss of a source as two.
 - When two sources return together, the one that reports first can take the utility's allowance for load of a low priority.
 - For 4 to 7 s after a restore during a large outage, `ListOutages` omitted up to 17% of the dead segments instead of listing them as unknown, in three runs on a loaded machine.

@@ -24,7 +24,7 @@ The [bugs](bugs/false-answers-found-by-fuzz.md) were a minority. The rest were s
 Each of those became an exemption that only the scenario and the trace decide. After them, 10 of 1,728 runs of the regression cases failed, seven by an error of the check with two faults in one section.
 Those cases were shrunk to the limits of what reports can show, and any change of timing moves them, so they do not fail for a wrong answer unless they are named for one.
 
-At `31fcfeef`, 5 of 990 new seeds failed, a third each default, `--ordinary --practices` and with `--devices dnp3` too. Three were errors of the check, and two are [open leads](open-leads.md).
+At `31fcfeef`, 5 of 990 new seeds failed, a third each default, `--ordinary --practices` and with `--devices dnp3` too. Three were errors of the check, and two are real: `dnp3-trip-invents-blown-fuse` and an [open lead](open-leads.md).
 
 ## The report of `ice-days`
 
@@ -32,7 +32,7 @@ The goal was customer-minutes within 1% of the trace. It is missed. With `--mode
 
 | run | the report lacks | repaired trunk faults unlisted | wrong answers |
 | --- | --- | --- | --- |
-| The full storm, before the fix for a repeated report | 14.8% | 0 | 13, not traced |
+| The full storm, before the fix for a repeated report | 14.8% | 0 | 13, in the [open leads](open-leads.md) |
 | `--feeders 16 --duration 4h`, before the two fixes of the search for a fuse | 16.3% | 0 | 0 |
 | The same, after them | 14.3% | 0 | 0 |
 | The same, with a crew that marks each blown fuse open before it replaces it (not committed) | 1.9% | 0 | 0 |
