@@ -21,7 +21,7 @@ Each sweep drew new seeds with `fuzz --ordinary --practices`. Most failures are 
 | with the fix of `trip-above-closing-recloser` | native, `--with reclosing,start-interlocks` | 41800000 | 35 of 700 | none |
 | the same | DNP3, `--with reclosing` | 41900000 | 44 of 300 | 1 reclose onto a live-line tag, 1 s after a crew had closed a tie (41900207) |
 | `d5d803f5` | native | 52000001 | 20 of 600 | 3 unsafe moves or wrong estimates |
-| about `835157c4` | native, `--with successors` | 52000001 | 15 of 600 | none, and 2 wrong estimates |
+| about `835157c4` | native, `--with successors` | 52000001 | 16 of 600 | none, and 2 wrong estimates |
 | `d5d803f5` | native, `--with crews,orders,live-line-tags` | 52100001 | 12 of 600 | none |
 | just before `bab82f55` | the same | 52100001 | 10 of 600 | none |
 | `bab82f55` | native | 54000001 | 3 of 300 | none, and 1 wrong estimate |
