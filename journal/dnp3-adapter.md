@@ -126,3 +126,18 @@ the filter of repeats and the rule for a flag that rises again both use the devi
 
 A master can ask for a variation, though. With `request_times` in the map, each poll first reads the mapped kinds of event with their times. Six outstations of opendnp3 3.1.2 with an unchanged default database then passed `check`,
 and restored a feeder after a lockout, on real processes. Without it `check` refuses them by name. It is an option because a device may lack those objects, and an unsolicited response always has the default variation.
+
+## A second sweep
+
+Of 388 seeds from 55000001 with `--ordinary --practices --devices dnp3`, 60 failed at `d5d803f5`. The largest groups were two trips that one flag merges, isolation with no majority, which waits on purpose,
+an ended history, and the first segment behind a breaker with no indicator. No group held over a quarter.
+
+After the first fixes 53 failed: 12 had ended, and 5 were new. The [corrected auditor](bugs/merged-flags-counted-as-stranded.md) ended five of the 12, and the product or a shifted draw the rest. Later, the product ended five more in single runs, two of them among the new ones,
+and a [corrected plant](bugs/simulated-collapse-ends-at-tie.md) three. Those runs preceded the [withdrawal of three rules](bugs/early-flag-ends-adapter-history.md), which gives some of that back.
+
+| new seeds | commit | failed | of those, only by the new check of answers | unsafe move | wrong estimate |
+| --- | --- | --- | --- | --- | --- |
+| 506 from 56000001 | `fcd83ad5` | 72 | at most 8 | 0 | 6 |
+| 516 from 57000001 | `12167bee` | 65 | at most 4 | 0 | 6 |
+
+In 31 of those 137 the first failure is a late isolation. Six of the 12 wrong estimates omit a blown fuse, two clear a fault behind a fuse that blew with a trip, and two [ended a hold](bugs/close-just-after-trip-ends-hold.md), which is fixed.

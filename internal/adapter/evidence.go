@@ -25,8 +25,6 @@ type change struct {
 	isOn   bool
 	// isTrip marks an open with which `tripped` rose.
 	isTrip bool
-	// precedesOperate marks an open that the device reported before its answer to an operate.
-	precedesOperate bool
 	// timeMS is the device's time of the change.
 	timeMS uint64
 	// heldSince is when a change was seen whose meaning depends on what the device may yet report, or never.
@@ -147,7 +145,6 @@ func (a *Adapter) collectChanges(now time.Duration) {
 		case name == pointmap.Closed && now-e.trippedAt <= a.config.SenseTime:
 			c.isTrip, e.trippedAt = true, never
 		}
-		c.precedesOperate = name == pointmap.Closed && !c.isOn && a.selected != nil && a.selected.IsOperated
 		// A loss of voltage and an open mean something else with a flag, which the device may report after them.
 		// So does a close with no return of voltage.
 		if !c.isOn && (name != pointmap.Closed || !a.isCommanded(c)) ||

@@ -1,6 +1,7 @@
 package adapter
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"fenmark.example/fenmark/internal/adapter/pointmap"
 	"fenmark.example/fenmark/internal/dnp3/application"
 	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 const faultCurrentA = 3000
@@ -316,6 +318,8 @@ func TestMeterShowsWhetherAFlaggedFaultHasEnded(t *testing.T) {
 	}{
 		"a fuse drops load":                {80, 0, time.Second, 1, 1},
 		"the loss may be of the same trip": {80, 0, testSenseTime, 2, 0},
+		"so it may for a slower device":    {80, 0, testSenseTime + 60*ms, 2, 0},
+		"a neighbour may count one trip":   {faultCurrentA, 1000, testSenseTime, 2, 0},
 		"the load has risen":               {110, 0, time.Second, 2, 0},
 		"a high current with no on_above":  {faultCurrentA, 0, time.Second, 2, 0},
 		"the fault lasts":                  {faultCurrentA, 1000, time.Second, 1, 2},
@@ -356,7 +360,7 @@ func TestSecondFaultAfterAnEndedOneIsNotTakenForEnded(t *testing.T) {
 	f.expectCabinetCount(2)
 }
 
-func TestOpenThatPrecedesTheAnswerToItsOperateIsAPersons(t *testing.T) {
+func TestOpenThatPrecedesTheAnswerToItsOperateIsTheCommands(t *testing.T) {
 	f := createFixture(t, "recloser", false)
 	f.device.Restart()
 	f.replaceMap(func(m *pointmap.Map) { m.IsUnsolicited = true })
@@ -367,23 +371,42 @@ func TestOpenThatPrecedesTheAnswerToItsOperateIsAPersons(t *testing.T) {
 		}
 	}
 	f.sendRequest(switchio.Request{})
-	if f.advanceTime(time.Second); f.reading.Event.Closed || f.reading.Event.Cause != switchio.CauseManual {
-		t.Fatalf("got %+v, expected an open by hand", f.reading.Event)
+	if f.advanceTime(time.Second); f.reading.Event.Closed || f.reading.Event.Cause != switchio.CauseCommand {
+		t.Fatalf("got %+v, expected an open by command", f.reading.Event)
 	}
 }
 
-func TestOpenSwitchKeepsItsHistoryAtALossWhileFlagged(t *testing.T) {
+func TestLossAfterAnOpenWithALatchedFlagEndsTheHistory(t *testing.T) {
 	f := createFixture(t, "recloser", true) // It cannot reset its flags.
 	f.closeAndSupply()
 	f.beginFault(pointmap.FaultForward)
 	f.advanceTime(50 * ms)
 	f.tripRecloser()
 	f.advanceTime(time.Second)
-	f.setSignal(pointmap.FromVoltage, pointmap.Off)
+	f.closeAndSupply()
+	f.device.SetPosition(f.now, pointmap.Off)
+	f.advanceTime(120 * ms)
+	f.setSignal(pointmap.ToVoltage, pointmap.Off)
 	f.advanceTime(time.Second)
-	if f.expectCabinetCount(1); f.groupLastLoss(0).Passage != switchio.NoPassage {
-		t.Fatalf("got %+v, expected a loss with no passage", f.events)
-	}
+	f.expectCabinetCount(2)
+}
+
+func TestMeteredTripNearTheSenseTimeKeepsTheHistory(t *testing.T) {
+	knownbug.ExpectFailure(t, "trip-near-sense-time-strands-load", func() error {
+		f := createFixture(t, "recloser", false)
+		current := f.points.Signals[pointmap.Current]
+		current.OnAbove = 1000
+		f.points.Signals[pointmap.Current] = current
+		f.closeAndSupply()
+		f.beginFault(pointmap.FaultForward)
+		f.device.FaultFlag = ""
+		f.advanceTime(testSenseTime + 20*ms)
+		f.tripRecloser()
+		if f.advanceTime(time.Second); f.cabinetCount != 1 {
+			return fmt.Errorf("the history has ended: %s", f.evidence.lossReason)
+		}
+		return nil
+	})
 }
 
 func TestShotWhoseSidesLagKeepsTheHistory(t *testing.T) {

@@ -85,7 +85,8 @@ func (a *Adapter) findLastingPassage(now time.Duration, changes []change) pointm
 		return ""
 	}
 	isRelatching := e.latestFlag.hasRelatched && a.mayBeRelatching(now, changes[index].timeMS)
-	isMetered := e.lostAt < e.passedAt && changes[index].heldSince-a.faultMeter.faultCurrentAt <= a.config.SenseTime
+	isMetered := e.lostAt < e.passedAt && a.isApartFromLatestPassage(changes[index]) &&
+		changes[index].heldSince-a.faultMeter.faultCurrentAt <= a.config.SenseTime
 	if !isRelatching && !isMetered {
 		return ""
 	}
@@ -98,11 +99,11 @@ func (a *Adapter) isWithLatestPassage(now time.Duration, loss change) bool {
 	return now-e.passedAt <= window && (e.lostAt >= e.passedAt || loss.timeMS <= e.passedAtMS+uint64(window.Milliseconds()))
 }
 
-// followsEndedFault reports that the meter has shown the end of every flagged current before loss, and that no other
-// device can take that current and loss for one trip. Such a device may have merged a second fault into its flag.
-func (a *Adapter) followsEndedFault(loss change) bool {
-	e, minAge := &a.evidence, a.config.SenseTime+2*a.points.ReportTime
-	return a.faultMeter.hasFaultEnded && loss.timeMS > e.passedAtMS+uint64(minAge.Milliseconds())
+// isApartFromLatestPassage reports that no other device can take the latest passage and loss for one trip. Such a device
+// would count one passage, even of two faults. Its report time is below half of the sense time.
+func (a *Adapter) isApartFromLatestPassage(loss change) bool {
+	minAge := a.config.SenseTime + a.config.SenseTime/2 + a.points.ReportTime
+	return loss.timeMS > a.evidence.passedAtMS+uint64(minAge.Milliseconds())
 }
 
 func (e *evidence) isFlagged() bool {
@@ -146,9 +147,7 @@ func (a *Adapter) findAmbiguity(now time.Duration, changes []change) string {
 		return "voltage was lost twice with one rise of a fault flag"
 	case hasPassage || lossIndex < 0:
 	case a.isWithLatestPassage(now, changes[lossIndex]) && e.isPassageOpen && !hasReturn: // The same trip.
-	case a.followsEndedFault(changes[lossIndex]):
-	case !last.Closed && e.lostAt >= e.passedAt && !slices.ContainsFunc(changes, change.isClose):
-		// The passage had its loss, and none has been possible since.
+	case a.faultMeter.hasFaultEnded && a.isApartFromLatestPassage(changes[lossIndex]):
 	case e.isFlagged() || now-e.flaggedAt <= window:
 		return "voltage was lost while a fault flag was still set"
 	case now-e.passedAt <= overlapTime && e.lostAt < e.passedAt:

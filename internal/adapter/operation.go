@@ -42,7 +42,7 @@ func (a *Adapter) getExpiry(o *operation) time.Duration {
 // isCommanded reports that the move under way can explain c, a change of the position.
 func (a *Adapter) isCommanded(c change) bool {
 	move := a.durable.Move
-	return move != nil && move.IsOperated && !move.HasMoved && move.Request.Close == c.isOn && !c.precedesOperate
+	return move != nil && move.IsOperated && !move.HasMoved && move.Request.Close == c.isOn
 }
 
 // HandleRequest takes a request of the attached controller.

@@ -14,25 +14,33 @@ The zones beside it stayed `unproved` after every slow trip, and after any outag
 The loss is then judged as by an indicator that counts. A stuck meter shows no drop. A restart, a gap or a new flag withdraws the conclusion, and it depends on no report, leader or other switch.
 
 Another switch on the path may have merged a second fault into its flag, and still take that flag and the loss for one trip. This switch's passage could then balance it. So one trip now needs at most `sense_ms`
-between the device's own times, and "ended" needs more than that and twice `report_ms`. Both cannot hold for one pair of changes.
+between the device's own times, and "ended" needs more than one and a half times that, and its own `report_ms`. Any other device's is below half of `sense_ms`, so both cannot hold for one pair of changes.
+"Lasted" needs the same age, so that no neighbour counts one passage where this switch counts two.
 "Lasted" adds a passage only where fault current flowed within `sense_ms` of the loss, which is what a passage means. An `on_above` below a cold load would break that, so there is no default.
 
 **Rejected.** A multiple of the earlier load in place of `on_above`: a tie carries nothing before its close, so its first load would count as a fault.
 A current strictly below that load, which fails after a recloser's second shot (56000024). The lowest of all recent samples as the load: it is 0 for 5 s after each outage (55000076).
 
 **Cost.** A trip that takes slightly more than `sense_ms`, with neither kind of evidence, now always ends the history. Before, that depended on the phase of the polls.
-So does a loss between `sense_ms` and twice `report_ms` more after an ended fault, as in seed 56000006 and the storm of seed 543. Closing that gap would widen the limit of a fuse that blows with a trip.
+So does any loss between those two ages (`trip-near-sense-time-strands-load`), as in seed 56000006 and the storm of seed 543. Closing that gap would widen the limit of a fuse that blows with a trip.
 
 **Tests.** `TestMeterShowsWhetherAFlaggedFaultHasEnded`, `TestSecondFaultAfterAnEndedOneIsNotTakenForEnded` and `TestMeterKeepsTheEvidenceOfAnEarlierFlag`.
 
-## Four more needless ends of a history
+## Three more needless ends of a history
 
 | how it showed | fix | why no passage is missed | test |
 | --- | --- | --- | --- |
 | With late points, one side showed a whole shot before the other showed its start (55000208, 55000350). The first side's loss ended the passage for both. | Only a loss of the same side ends it. | A flag comes within `report_ms` of its loss, which waits that long, so a flag of that side's earlier supply is recorded with that loss. | `TestShotWhoseSidesLagKeepsTheHistory` |
-| A tripped recloser lost its source side while its flag was still set (55000352, 79000027). | An open switch whose passage has had its loss keeps its history. | No current passes it. | `TestOpenSwitchKeepsItsHistoryAtALossWhileFlagged` |
 | With late points, a tie closed onto a bolted fault. Its loss waited for a later flag, which waited for a return of voltage, until the lease ended (54000085, 56000133). | Such a flag does not wait. | The switch was open, so its flag belongs to that close. A later return and loss still end the history. | `TestCloseOntoACollapseWithLatePointsKeepsTheHistory` |
 | A flag rose in local mode, and the next reset was tried only after 10 s (55000112). | The reset waits for the end of local mode. | | `TestFlagIsResetAsSoonAsLocalModeEnds` |
 
 The tester's dip was not reproduced. In 114 simulated variants, with a loss of the source of 30 to 300 ms within 1.3 s of a fault, four strand a segment, before and after these fixes.
 In each, a dip of 30 ms ends within `sense_ms` before the trip. The trip then counts for that loss too, which has no exit, so the first segment is `faulted`. That is left open (`dip-just-before-trip-faults-first-segment`, expected to fail).
+
+## What a tester (a model) broke
+
+| first version | what it caused | now | test |
+| --- | --- | --- | --- |
+| The margin for "ended" was twice the device's own `report_ms`. | With 300 ms at the entry and 20 at the exit, a tie closed onto a second fault. | The margin above | `TestMeterShowsWhetherAFlaggedFaultHasEnded` |
+| "Lasted" had no margin. | A trip just under `sense_ms` gave two passages at one switch and one at the next, so healthy zones were `faulted`. | They are `unproved` again. Flags that rise again still have that band, as they had before. | The same |
+| An open switch kept its history if its last passage had had a loss. | A breaker with a flag that was still latched reported its open before the loss, and a tie closed onto the fault. | Undone | `TestLossAfterAnOpenWithALatchedFlagEndsTheHistory` |

@@ -4,7 +4,8 @@
 
 **Cause,** by reading. The device reports no cause of a move, so the adapter's `attributeMove` gives any open to the command that is under way.
 
-**Fixed in part.** An open that the device reports before its answer to the operate is now a person's (`TestOpenThatPrecedesTheAnswerToItsOperateIsAPersons`). That needs unsolicited responses, and covers about one round trip.
+**A failed attempt** took an open that the device reports before its answer to the operate for a person's, which covered about one round trip. A tester then showed a gateway that answers only after its relay has moved.
+Every automatic open was held, so that was undone (`TestOpenThatPrecedesTheAnswerToItsOperateIsTheCommands`).
 
 **Open, and no rule can end it.** Let the operate be accepted at time 0. In history A the mechanism opens the contacts at t, within `travel_ms`. In B a person opens them at t, before the mechanism would have.
 Every mapped point changes at the same times in both. A hold in B is therefore a hold after every commanded open, and nothing would be restored.

@@ -322,7 +322,7 @@ func (x *examination) countSection(z *evidence.Zone, section int) count {
 		result.reason == evidence.Contradiction {
 		result.awaited = x.listAwaited()
 		for _, sw := range judgement.UnfinishedSuppliers {
-			if !slices.Contains(result.awaited, grid.SwitchIndex(sw)) {
+			if !slices.Contains(result.awaited, grid.SwitchIndex(sw)) && !x.hasEndedRecord(z, sw) {
 				result.awaited = append(result.awaited, grid.SwitchIndex(sw))
 			}
 		}

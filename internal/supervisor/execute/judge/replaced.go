@@ -81,6 +81,14 @@ func (r reader) continuesReplacedRecord(sw grid.SwitchIndex) bool {
 	return replaced[len(replaced)-1].Sequence == events[0].Sequence
 }
 
+// hasEndedRecord reports that z reads a replaced record of sw, which no report will extend.
+func (r reader) hasEndedRecord(z *evidence.Zone, sw int) bool {
+	return slices.ContainsFunc(z.Terminals, func(t evidence.Terminal) bool {
+		return t.Switch == sw && t.Report != nil &&
+			(t.Continuation != nil || t.Report.Cabinet != r.Draft.Switch(grid.SwitchIndex(sw)).Cabinet)
+	})
+}
+
 // awaitsNewRecord reports that x would clear an unproved segment by the end of a silence, although the controller that
 // has returned has a new cabinet, of which the log holds nothing yet.
 func (j *Judge) awaitsNewRecord(x *examination) bool {
