@@ -30,7 +30,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - Near `4c912f05`, 9 of the 8,000 default seeds from 750000001 strand load or restore it late. Two do so in 2 of 10 runs each, against none before the validated verdicts.
   750002783 is `new-cabinet-misses-start-of-outage`. In 750002888, an indicator that is marked bad between three faults leaves a doubtful segment that no line test reaches.
 - At `389e8d54`, `closed-mark-locates-neighbours-fault` passes 200 seeds under both conditions. No fix is known for the [widening of a failed test](needless-planning.md) that its seed 7 showed.
-- At `389e8d54`, in seed 79000027 of `--devices dnp3`, the estimate excludes a trip of `f2-s2`. It is not traced.
 - After a crew's lockout in a dead time, a tie still closed in 2 of 4 real runs of 12 feeders. The one traced close came 1.6 s after the lockout, which is within the command lifetime.
 - At `7d5d3ccf`, in seed 41400472 of `--ordinary --practices`, a crew closes a switch while the dead close of a retest travels, and that close completes onto the fault.
 - At `7d5d3ccf`, the [DNP3 storm](dnp3-adapter.md#storms) of seed 13 never plans a clear segment that has a supply at two switches.
@@ -47,9 +46,11 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. [One cause](bugs/takeover-strands-every-outage.md) is fixed, and that seed was not run again. One run also kept two blocks over 10 s after an election on old disks.
 - In one start at 25,000 feeders, with an unproved first election and a hung replica, four controllers stayed silent for up to 96 s, so the cluster did not become ready.
 - At `42aafbcb`, `grid-return` at 25,000 feeders shows 797 plans as applied late, and `hurricane-full` 33. The last 1% of the breakers take 35 s ([measurements](full-size-runs.md)). None of that is traced.
-- At `9178d380`, seed 99100138 of `--ordinary --practices --with small-thresholds` clears a shown fault on a lateral until the trip's report, as `early-open-mark-of-fuse-clears-fault` does. With `--devices dnp3 --ordinary --practices`, 79000033 has a wrong estimate and 79000005 clears a shown fault. Those two are not traced.
+- At `9178d380`, seed 99100138 of `--ordinary --practices --with small-thresholds` clears a shown fault on a lateral until the trip's report, as `early-open-mark-of-fuse-clears-fault` does.
 - Seed 88200032 with `--with small-thresholds` never restores a segment after two faults and an order. Its case fails at `8cbb2449` too.
-- Over DNP3, a dip of the source within 1.5 s of a fault left healthy load dead on about half of 25 feeders, mostly as `unproved`.
+- Over DNP3, a dip of the source within 1.5 s of a fault left healthy load dead on about half of 25 feeders. Only [one narrow cause](bugs/early-flag-ends-adapter-history.md) was reproduced.
+- A DNP3 switch that jammed in mid-travel once gave an `applied` plan. In two restorations on real processes with such a jam, the plan stayed `running`.
+- At `12167bee`, with `--ordinary --practices --devices dnp3`, a blown fuse is not listed in the seeds 57000200, 57000284 and 57000378. Seed 57000099 raises a verdict with no observation, 57000511 underestimates a cold load, and in 57000061 the plant refutes a `merged_flag` history. None is traced.
 - Near `31fcfeef`, with `--ordinary --practices --devices dnp3`, a correction in seed 20033 withdraws a true interruption of 15 s. It is not traced.
 - With `--ordinary --practices --with fuses,tags,reclosing`, seed 610000413 ends 5% above a feeder's rating with no alarm. The controller of its breaker, the only meter there, is down.
 - The full `ice-days` of seed 1 had 13 wrong answers. Its first 50,000 s have eight: two live laterals, `f3-b98` and `f33-b107`, that are listed as faulted after a reclosing sequence, and six segments of `f41` whose interruption of 0.8 s lasts 8 s. In its short form, a lateral incident once omitted the fuse that had blown.
@@ -85,7 +86,6 @@ None of these was reproduced, and none has a test.
 - A [lockout by hand](bugs/lockout-by-hand-is-not-held.md) in a dead time that no leader hears is not held if the recloser's record begins with a return of voltage within `reset_s`.
 - No limit check counts the load that passes a [closed tie between two sources' buses](bugs/standby-breakers.md).
 - The return of a collector resets the silence of its controllers, as an election [did](bugs/new-leader-forgets-silence.md).
-- An old disk of an adapter that is restored within one boot can continue an outdated event history.
 - A segment with no path from its own source names a neighbour's allowance, and that neighbour's own load may take the raised room first.
 
 ## No wrong answer
