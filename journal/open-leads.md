@@ -84,7 +84,6 @@ None of these was reproduced, and none has a test.
 - Fault location judges a late report by the indicator mark and the equipment of its time. Lateral incidents, the inference of a silent switch's trip and an outage's origin use that mark too,
   but take `latched_flags`, `fuse_saving` and protection from the present model. A good mark or a model change that `ec8eac45` logged has no time.
 - A [lockout by hand](bugs/lockout-by-hand-is-not-held.md) in a dead time that no leader hears is not held if the recloser's record begins with a return of voltage within `reset_s`.
-- No limit check counts the load that passes a [closed tie between two sources' buses](bugs/standby-breakers.md).
 - The return of a collector resets the silence of its controllers, as an election [did](bugs/new-leader-forgets-silence.md).
 - A segment with no path from its own source names a neighbour's allowance, and that neighbour's own load may take the raised room first.
 
