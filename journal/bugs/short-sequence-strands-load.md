@@ -11,7 +11,9 @@
     those in the pickup, and those on each path that an order or an unproved open mark allows.
   - The shots are counted whether or not they happen, so no report of the silent recloser is needed, and neither is a majority after the close. The number is in the logged command, so a new leader counts the same.
     A lasting supply, a passed line test or a repair report ends the count, as before.
-  - A close that ends with no result from its switch, by a sighting, a restart or a new cabinet, is counted in the same way, even if it seems not to have happened.
+  - A close that ends with no result from its switch, by a sighting, a restart or a new cabinet, is counted in the same way,
+    unless it provably did not happen: the switch's own record is whole, or it is sighted as never closed and one cabinet at its target recorded no voltage throughout.
+    Counting it regardless left load `unproved` after a close that was lost on the radio, as a tester (a model) showed (`TestCloseThatNeverArrivedUsesNoSupply`). The sighting alone does not suffice, since new cabinets can mislead it.
     My first version counted only the switch's own report of a pending close. A late or lost report and a missed indicator could then have allowed a fourth energization.
   - Tags keep their own blocks, an open of a `start` switch under load still needs every block, and each close already leaves room for the cold load of a reclose.
   - The argument needs `reclose_s` to list every shot of the device. The wait for a silent recloser's lockout needs that too.

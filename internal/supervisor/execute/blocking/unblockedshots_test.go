@@ -125,3 +125,15 @@ func TestUnblockedShotsOntoAHiddenFaultRestrictNoOtherZone(t *testing.T) {
 		})
 	}
 }
+
+func TestCloseThatNeverArrivedUsesNoSupply(t *testing.T) {
+	f := startWithSilentBackup(t, 2, leadertest.RemoveTieAC)
+	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3"})
+	f.WaitUntil(func() bool { return f.GetSwitch("ab").Pending != nil })
+	restoreRadio := f.CutRadio("ab")
+	f.AdvanceTime(10 * time.Second)
+	leadertest.ExpectEqual(t, "the number of moves of ab", f.CountMovesOf("ab"), 0)
+	restoreRadio()
+	f.AdvanceTime(30 * time.Second)
+	f.ExpectDead("a3")
+}

@@ -121,7 +121,7 @@ func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) 
 	if outcome.Result == fieldlink.ResultUnknown && !outcome.IsReached && o.mayLackTestEvent(sw, command) {
 		o.assumeFailedTest(sw)
 	}
-	if outcome.Result == fieldlink.ResultUnknown {
+	if outcome.Result == fieldlink.ResultUnknown && (outcome.IsReached || !o.hasEventsSince(sw, command)) {
 		o.Judge.RecordUnknownResult(sw, command)
 	}
 	o.Counters["command_"+result.String()]++

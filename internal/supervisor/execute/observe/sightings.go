@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/position"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -172,7 +173,9 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference position.Infere
 
 func (o *Observer) putSighting(sw grid.SwitchIndex, sighting *statepb.Sighting) {
 	sighting.LogTimeMs = term.RoundUpMS(o.StampLogTime())
-	o.Judge.RecordUnknownResult(sw, o.Draft.Switch(sw).Pending)
+	if command := o.Draft.Switch(sw).Pending; !sighting.StayedOpen || !o.hasSensorSince(command) {
+		o.Judge.RecordUnknownResult(sw, command)
+	}
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Inferred, record.Pending, record.Unverified, record.UnverifiedUntilMs = sighting, nil, false, 0
 		record.InSequence, record.ClosedByOrder = record.InSequence && record.Closed, false
@@ -181,4 +184,25 @@ func (o *Observer) putSighting(sw grid.SwitchIndex, sighting *statepb.Sighting) 
 		o.noteFreedCapacity(sw)
 	}
 	o.noteChange(sw)
+}
+
+// hasSensorSince reports that command, which may be nil, leaves a recloser unblocked, and that one cabinet at its target
+// has a gap-free record from its release until its expiry, in which the target has had no voltage.
+func (o *Observer) hasSensorSince(command *statepb.Command) bool {
+	if command.GetUnblockedShotCount() == 0 {
+		return false
+	}
+	l, target := o.NewTimeline(), grid.SegmentIndex(command.Energizes[0])
+	travel := timeline.NewLogMoment(term.FromMS(command.ReleasedMs), term.FromMS(command.SettledMs))
+	return slices.ContainsFunc(l.GetSegment(target).Terminals, func(t timeline.Terminal) bool {
+		if !t.Device.Remote || !l.IsRecordedAround(t.Switch, travel) {
+			return false
+		}
+		for index, event := range slices.Backward(t.Events) {
+			if event.Live[t.Side] || l.IsBefore(l.DateEvent(t.Switch, index), travel) {
+				return !event.Live[t.Side]
+			}
+		}
+		return false
+	})
 }
