@@ -6,4 +6,4 @@ Found by a tester (a model), on real processes.
 
 **Fix.** A replaced record is not awaited. The segment is `unproved`, and its next action is a patrol. It stays dead, since a second fault may have begun in the lost interval.
 
-**Test.** Only the tester's script shows it. The simulated link loses no response.
+**Test.** `TestRecordThatEndsJustAfterItsLossIsNotAwaited`.
