@@ -23,3 +23,6 @@
   `TestUnblockedShotsOntoAHiddenFaultRestrictNoOtherZone` shows that.
 - **Not covered.** A recloser in the pickup itself, and three shots or more, for which [no sequence is safe](../conflicts-in-the-fault-test.md#a-close-beside-a-silent-recloser). Generated storms have three.
 - **Tests.** `TestCloseBesideASilentRecloserKeepsTheLimitOfThreeEnergizations`, `TestUnblockedShotsCountAsEnergizations`, `TestUnblockedShotsCountIfTheCloseIsNotReportedInTime` and `TestTieThatLeavesNoRecloserUnblockedIsPreferred`.
+
+**Still open.** A tester (a model) then showed that three zones behind motors of 8 s take 34 s, against 25 s for a wait, if the radio returns after 8 s. The pickup stays, since the wait has no end while the radio is down.
+`TestRegressions/zone-by-zone-pickup-misses-time-limit` is expected to fail.
