@@ -1,7 +1,7 @@
 # Review of the checkers after `d5d803f5`
 
 A reviewer (a model) that wrote none of these commits read each one that changes a checker, the plant, a draw, an existing case or what an existing test asserts.
-A verdict rests on reading alone unless its row names a run. Another model read the reviewer's own changes.
+A verdict rests on reading alone unless its row names a run. Another model read and accepted the reviewer's own changes up to `b226f730`. Of those, only `406d8704` relaxes a safety check, and `e31e1ed0` widens it.
 
 ## Verdicts
 
@@ -21,11 +21,14 @@ A verdict rests on reading alone unless its row names a run. Another model read 
 | `206f74e8` | Accepted; undeclared | The resumed plant made up a lockout by hand. The test now waits for the verdict before it reads the hold. |
 | `08f85e8e` | Accepted | The run's report now follows the plant. |
 | `d65941e3` | Stricter | A new check. Its exemptions are wide: one move by hand turns off the comparison of fault location on the neighbouring feeders for ten minutes, and only the cases named `answer-*` fail for it. |
-| `Correct the check of answers` | Accepted, but weak | It relaxes only that new check, with no doctored trace for the new exemptions. One failed indicator exempts the neighbouring feeders for the whole run, and the exemption for a clock step hides the open bug `stopped-clock-misdates-interruption`. |
+| `55d94234` | Accepted, but weak | It relaxes only that new check, with no doctored trace for the new exemptions. One failed indicator exempts the neighbouring feeders for the whole run, and the exemption for a clock step hides the open bug `stopped-clock-misdates-interruption`. |
 | `ebae0d3b` | Test accepted; **two limits rejected** | Equal readings for 6 s or 10.7 s do not show that promise 6 demands a line test by then, and promise 1 wins a conflict. `835157c4` lists both as known issues again, and `2bb7c9f1` made one of them safe. |
 | `91d8c3ee` | **Weaker, and undeclared; corrected** | It counted the interruptions before the test's last minute, and none after it. `aa0c840e` bounds the total, which is now 2. |
 | `16af0ac6` | Accepted; part of a fix | It marks a case from the same day, with a safety failure, as `grant-opens-beside-backfed-recloser`. Its events are unchanged, and a new case has the old name. |
 | `817f652f` | Accepted; part of a fix | A current equal to the earlier load now ends a fault, so one row of a test changed. `TestStuckMeterEndsNoFault` covers a meter that shows no drop. |
+| `bab82f55` | **Weaker in one respect** | A direct test and its planted twin replace one defect of the oracle. They show that the guard decides, but the oracle no longer shows that a history needs it. |
+| `c140d1c9` | Accepted; part of a fix | It reverses two tests of the same day, with the rules that it withdraws. |
+| `78df21c0`, `66b48f59` | As strict | One waits for the second majority's own leader, and the other encodes its snapshot in parts. The assertions are unchanged. |
 | `b4424379` | Accepted | The old case must pass. The marker of the new one also names `close_onto_fault`. |
 | `4c6a9934` | Accepted | It renames markers, and none gained a safety failure. |
 | `f96efe8a`, `2bb7c9f1`, `ce759055`, `891e32a5`, `3f25a3d4`, `12167bee`, `e9269ffd`, `29ef2248`, `f30439ea` | Stricter | Each narrows or removes a marker. |
@@ -45,7 +48,7 @@ A second build lacked eight exemptions. It played their own cases, and 700 seeds
 | A clear verdict behind a fuse of a restricted trunk (`f2320fef`) | Kept. Four cases need it, and no seed. It ends with the fuse's open mark or the trunk's restriction, and until then every close counts the trunk. |
 | A block that a later move takes over (`82d615e3`) | **Narrowed** to moves that the recloser can reach. Two seeds have such a move. |
 | A later block (`cd753ea3`) | Kept. Four seeds need it, and such a block begins after the tag's commands have expired. |
-| A lockout by hand after any failure or write | **Narrowed** to the switch's own block, failure or request. With a lockout added to every sequence of 1,500 seeds, 661 seeds had a hold that the audit required. Two broke it, [a bug of the supervisor](bugs/lockout-by-hand-is-not-held.md). The fuzzer itself drew such a hold in 1 of about 460 seeds. |
+| A lockout by hand after any failure or write | **Narrowed** to the switch's own block, failure or request. With a lockout added to every sequence of 1,500 seeds, 661 seeds had a hold that the audit required. Two broke it, [a bug of the supervisor](bugs/lockout-by-hand-is-not-held.md). Their shrunk cases failed 29 of 60 runs before its fix, and none after it. The fuzzer itself drew such a hold in 1 of about 460 seeds. |
 | A fuse's open mark after any fault | **Narrowed** to a trip that is joined to the fuse. No seed or case failed. |
 | `4288f7d0`, `ddd79590`, `2c9536a6` | Kept. `grant-opens-across-unmarked-open` and `report-with-closed-mark-ends-hold` fail without them. |
 | `671ef498`, `5eb397dc` | Kept. Seed 612000619 fails without the two. Both restate promise 1. |
@@ -72,5 +75,6 @@ A second build lacked eight exemptions. It played their own cases, and 700 seeds
 | `--with fuses,crews,late-datagrams,batteries` at `f702291b` | 612000374 | A crew closes a tie onto a fault beside a tag. A recloser tests its shot against that tag 2.5 s later, before its block arrives. Shrunk, it fails 4 of 13 runs, as at `d5d803f5`: the case `crew-tie-exposes-tag-to-reclose`. |
 | The same | 612000079, 612000440 | A failed test omits a segment that it reached: around a lost source, and under an order. |
 | The same | 612000621 | A failover raises a restriction, after a close by hand onto a fault. |
-| `--with reclosing` at `b226f730` | 611001586 | A shown fault is cleared after an open and a close by hand that are both marked late. |
+| `--with reclosing,tags` at `876736a8` | 613000332, 613000495, 613000595 | A failed test omits a segment. In the other two, healthy load stays held. |
+| `--with reclosing` at `b226f730`, with a lockout by hand in every sequence | 611001586 | A shown fault is cleared after an open and a close by hand that are both marked late. |
 | `--with fuses,tags,reclosing` at `bd396925` | 610000096, 610000237, 610000413, 610000488 | A `start` switch opens in a first dead time. The estimate excludes a grant's open. An overload has no alarm. A block outlasts its tag by 37 s. |
