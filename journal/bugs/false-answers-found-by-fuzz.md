@@ -14,6 +14,7 @@ Found by the [check of answers](../true-answers.md), in `fuzz` and in `ice-days`
 | A report of no fault gave a live lateral an interruption of 8,636 s, and **ended the search for another blown fuse.** | The report showed that its fuse had cleared one incident, and was then applied to the one with the nearest load. | It applies only to an incident for which it shows that. | `TestPatrolOfAReplacedFuseEndsNoLaterSearch` |
 | With two fuses blown in one zone, a second report on one lateral **ended the search for the other.** | An open mark counts in every search of its fuse, and each report explained one of them. | The report that explains one search takes that fuse out of the others. | `TestRepeatedReportOfOneFuseEndsNoSecondSearch` |
 | A segment was listed as `no_path` beside a tie whose close admission kept refusing. | The refusal was shown for 5 s, and the pause before the next attempt lasted up to 16 s. | It is shown for the whole pause. | `TestRefusedTieIsNotCalledMissingDuringItsPause` |
+| A backup tripped 2 ms after a pickup, and two of three segments kept the first fault's incident. | They reported before anything showed a trip, and only the last one was examined again. | Joined segments with the same loss move with it. | Seed 6 of `TestReportOfAStormEqualsThePlantsTrace` |
 
 Over DNP3, an outage whose switches disagreed on its number got a new incident at each report. It now keeps its own. That has no test of its own.
 

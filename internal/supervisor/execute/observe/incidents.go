@@ -176,8 +176,18 @@ func (o *Observer) reassignIncident(e *estimate.Estimate, segment grid.SegmentIn
 		(o.mayHoldIncidentFault(segment) || o.getTripFinder(e).GetOrigin(segment) != origin.Trip) {
 		return
 	}
-	if incident := o.assignIncident(e, segment); incident != o.Draft.Segment(segment).Incident {
-		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Incident = incident })
+	earlier, incident := o.Draft.Segment(segment).Incident, o.assignIncident(e, segment)
+	if incident == earlier {
+		return
+	}
+	// A joined segment may have reported the same supply and loss first, while nothing yet showed a trip.
+	lostMS := o.dateLoss(e, segment)
+	for _, member := range slices.Clone(o.Walker.WalkClosed(o.Draft.IsClosed, segment).Segments) {
+		record := o.Draft.Segment(member)
+		if member == segment || record.Dead && record.Incident == earlier && !o.mayHoldIncidentFault(member) &&
+			record.LastInterruption.GetIncident() == earlier && areClose(state.GetOutageStartMS(record), lostMS) {
+			o.Draft.UpdateSegment(member, func(record *statepb.Segment) { record.Incident = incident })
+		}
 	}
 }
 
