@@ -223,3 +223,28 @@ func TestReportNamesABlownFuseThatNobodyHasIdentified(t *testing.T) {
 		}
 	}
 }
+
+// Segment c is dead from 0 s. At 60 s, a change of the model gives 30 of its 70 customers to the new segment d.
+func TestStatedEndCountsEachCustomerOnce(t *testing.T) {
+	newDead := func(index int32) *statepb.Segment {
+		return &statepb.Segment{Index: index, Dead: true, Incident: 1, DeadSinceWallMs: originMS}
+	}
+	f := createRecorder(t, 0)
+	f.applyEntries([]*statepb.Entry{{WallMs: originMS, Segments: []*statepb.Segment{newDead(3)}}}, 0)
+	next, err := grid.Parse("next", []byte(strings.NewReplacer(`70}`, `40}, {"id": "d", "customers": 30}`,
+		`"to": "c"}`, `"to": "c"}, {"id": "s3", "from": "c", "to": "d"}`).Replace(networkText)))
+	check(t, err)
+	f.Model = next
+	f.publishEntry(2, &statepb.Entry{WallMs: originMS + 60_000, Model: &statepb.Model{},
+		Segments: []*statepb.Segment{newDead(3), newDead(4)}, Receipts: []*statepb.Receipt{{Action: "ChangeModel", Version: 2}}})
+	stated := &statepb.Interruption{Incident: 1, StartWallMs: originMS, EndWallMs: originMS + 120_000, HasStatedEnd: true}
+	f.publishEntry(3, &statepb.Entry{WallMs: originMS + 180_000,
+		Segments: []*statepb.Segment{{Index: 3, LastInterruption: stated}, {Index: 4, LastInterruption: stated}}})
+	check(t, f.saveEvents())
+	if built := f.buildReport(0, 200); built.MomentaryCustomers != 70 || built.CustomerMinutes != 140 {
+		t.Errorf("the totals are %+v, expected 140 minutes of 70 customers", built.Totals)
+	}
+	if peaks := f.GetTrend(time.UnixMilli(originMS + 180_000 + 2*trendIntervalMS)).CustomersOut; peaks[len(peaks)-1] != 0 {
+		t.Errorf("the trend is %v, expected it to end with 0", peaks)
+	}
+}

@@ -124,7 +124,7 @@ func (c *collector) addEvent(event *fenmarkv1.Event) {
 	case event.Kind == fenmarkv1.Event_KIND_SUPPLY_RESTORED && c.refutedCounts[event.Element] > 0:
 		c.withdrawOutage(event)
 	case event.Kind == fenmarkv1.Event_KIND_SUPPLY_RESTORED:
-		if c.addInterruption(event); event.RestoredUnixMs != 0 {
+		if c.addInterruption(event); isCorrection(event) {
 			c.loggedCounts[event.Element] = len(c.Interruptions)
 		}
 	case event.Kind == fenmarkv1.Event_KIND_SOURCE_RETURNED:
@@ -157,7 +157,7 @@ func (c *collector) withdrawOutage(event *fenmarkv1.Event) {
 		replacement := &c.Interruptions[index]
 		replacement.HeldFault = replacement.HeldFault || event.HeldFault && replacement.Incident == event.Incident
 	}
-	if event.RestoredUnixMs == 0 {
+	if !isCorrection(event) {
 		delete(c.loggedCounts, event.Element)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +18,12 @@ import (
 )
 
 const restoredPrefix = "has supply again after "
+
+// isCorrection reports a restoration that adds a whole outage, with no earlier event of its loss. One that only has a
+// stated or a late end has RestoredUnixMs too.
+func isCorrection(restored *fenmarkv1.Event) bool {
+	return restored.RestoredUnixMs != 0 && !strings.HasPrefix(restored.Text, restored.Element+" "+restoredPrefix)
+}
 
 // addSupplyEvent adds the event "SEGMENT predicate (N customers)".
 func (d *derivation) addSupplyEvent(kind fenmarkv1.Event_Kind, index grid.SegmentIndex, incident uint64, predicate string) *fenmarkv1.Event {

@@ -48,7 +48,7 @@ func (t *trend) addEvents(events []*fenmarkv1.Event) {
 			t.lastInterval += event.ClockStepMs / trendIntervalMS
 		case kind == fenmarkv1.Event_KIND_SUPPLY_LOST:
 			t.addCustomers(event.UnixMs, event.Customers)
-		case kind == fenmarkv1.Event_KIND_SUPPLY_RESTORED && event.RestoredUnixMs == 0:
+		case kind == fenmarkv1.Event_KIND_SUPPLY_RESTORED && !isCorrection(event):
 			t.addCustomers(event.UnixMs, -event.Customers)
 		}
 	}
