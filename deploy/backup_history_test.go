@@ -15,6 +15,7 @@ func TestBackupTakesTheHistoryFromAFollower(t *testing.T) {
 	f.waitForOutput("fenmark tags", "earlier") // The leader has no history.
 	f.startReplica(2)
 	f.waitForOutput("fenmark status --json | jq '[.. | .serving? | select(. == true)] | length == 3' || true", "true")
+	f.waitForOutput("fenmark history --audit", "earlier") // A replica serves before it has opened its history.
 	f.run("fenmark admin backup -o backup", "wrote backup.history")
 	f.killReplicas(0, 1, 2)
 	f.run("fenmark admin restore backup")
