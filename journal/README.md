@@ -121,6 +121,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [randomized-simulation](randomized-simulation.md) | What the fuzzer draws, and what counts as caught. |
 | [simulation-speed](simulation-speed.md) | Huge pages and prefetching, and what gained nothing. |
 | [hurricane](hurricane.md) | What kept the storms from finishing, what they leave dead by cause, and each target beside its floor. |
+| [storm-tail](storm-tail.md) | What leaves healthy load dead in a storm, and what forbids a p99 of 75 s. |
 | [baseline](baseline.md) | The commits that later speed is compared with, and their figures. |
 | [release-figures](release-figures.md) | The last comparisons with earlier commits, and the figures that the manual no longer has. |
 | [close-model](close-model.md) | Sizing the Promela model for an exhaustive search. |
@@ -146,6 +147,10 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [conflicts-in-the-fault-test](conflicts-in-the-fault-test.md) | Further demands that no supervisor can meet together. |
 | [release-under-the-corrected-checks](release-under-the-corrected-checks.md) | What the corrected checks gained, and what the product did. |
 | [review-of-the-speed-work](review-of-the-speed-work.md) | An independent review of the faster auditor, and of the tests that changed with the leader. |
+| [review-of-the-final-checks](review-of-the-final-checks.md) | An independent review of the later changes to the checkers, and the exemptions that could be removed. |
+| [true-answers](true-answers.md) | A check of the report, the alarms and the effects against the plant. |
+| [successor-check](successor-check.md) | A leader compared with one that is built from its snapshot. |
+| [stranded-seeds](stranded-seeds.md) | The fuzz seeds that still strand load, by cause. |
 | [review-of-corrected-checks](review-of-corrected-checks.md) | An independent review of each change to a checker. |
 
 ## Bugs

@@ -23,6 +23,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [advised-repair-omits-finding](advised-repair-omits-finding.md) | The advised repair report left the zone dead |
 | [advised-tie-invents-fault-on-backup](advised-tie-invents-fault-on-backup.md) | Marking a tie closed placed a fault in the live backup |
 | [advised-tie-takes-supply-from-blown-fuse](advised-tie-takes-supply-from-blown-fuse.md) | A crew was told to close a tie to a lateral whose fuse may have blown |
+| [advisory-outage-misses-freed-capacity](advisory-outage-misses-freed-capacity.md) | An outage beside an advisory backup was not woken by freed capacity |
 | [advisory-return-needs-approval](advisory-return-needs-approval.md) | In advisory mode, a return waited for another approval |
 | [aged-closed-mark-proves-open-mark](aged-closed-mark-proves-open-mark.md) | A reading through an aged closed mark proved an open mark |
 | [aged-tie-mark-clears-trip-suspect](aged-tie-mark-clears-trip-suspect.md) | An early closed mark of a tie clears the suspect of a possible trip after 30 s |
@@ -40,6 +41,8 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [audit-log-reverses-withdrawal](audit-log-reverses-withdrawal.md) | The audit log recorded a withdrawal as a request |
 | [audit-log-silently-stale](audit-log-silently-stale.md) | The audit log omitted writes while one disk was low |
 | [audit-matches-open-request-twice](audit-matches-open-request-twice.md) | The auditor required a hold that a person's close had ended |
+| [audit-misses-advised-release](audit-misses-advised-release.md) | The audit failed a correct run after an advised release |
+| [audit-panics-on-standby-breaker](audit-panics-on-standby-breaker.md) | The audit panicked on a normally open feeder breaker |
 | [audit-skips-falling-forecast](audit-skips-falling-forecast.md) | The audit passed a run in which a falling forecast overloaded a feeder |
 | [backfed-suspect-stays-listed-dead](backfed-suspect-stays-listed-dead.md) | A supplied suspect with no sensor stayed listed as dead |
 | [backup-copies-incomplete-history](backup-copies-incomplete-history.md) | A backup replaced a complete history with an almost empty one |
@@ -64,7 +67,9 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [bypass-takes-removed-controller-record](bypass-takes-removed-controller-record.md) | A bypass took the record of a removed controller |
 | [cabinet-flags-read-octal](cabinet-flags-read-octal.md) | Two flags of the cabinet programs read a leading zero as octal |
 | [cancel-write-denies-old-commit](cancel-write-denies-old-commit.md) | CancelWrite called an old committed write cancelled |
+| [cancelled-transfer-waits-a-minute](cancelled-transfer-waits-a-minute.md) | One cancelled transfer missed the time limit |
 | [catch-up-floods-slow-link](catch-up-floods-slow-link.md) | Catching up over a slow link sent the backlog about 20 times |
+| [causes-of-k22-to-k27](causes-of-k22-to-k27.md) | The causes behind K22 to K27 |
 | [certificates-from-a-clock-that-was-ahead](certificates-from-a-clock-that-was-ahead.md) | Certificates from a clock that was years ahead locked operators out |
 | [change-model-errors-lack-refusal](change-model-errors-lack-refusal.md) | `ChangeModel`'s errors lacked the `Refusal`, or its next action |
 | [change-model-idempotency](change-model-idempotency.md) | A model change was applied twice, or acknowledged and not applied |
@@ -74,6 +79,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [clear-load-stays-off-at-light-load](clear-load-stays-off-at-light-load.md) | The auditor demanded a pickup that fits only with load above the forecast |
 | [cleared-lateral-becomes-suspect](cleared-lateral-becomes-suspect.md) | A cleared lateral with no sensor became a suspect again |
 | [clients-keep-trusting-retired-authority](clients-keep-trusting-retired-authority.md) | Clients kept trusting a retired authority |
+| [close-just-after-trip-ends-hold](close-just-after-trip-ends-hold.md) | A close just after a trip ended a hold with no supply |
 | [close-onto-bolted-fault-shows-no-voltage](close-onto-bolted-fault-shows-no-voltage.md) | Closes onto a bolted fault were repeated without end |
 | [close-released-to-replaced-cabinet](close-released-to-replaced-cabinet.md) | A close that was released to a replaced cabinet counted as a failed line test |
 | [close-through-live-line-tag](close-through-live-line-tag.md) | An automatic close drew its supply through a tagged segment |
@@ -89,6 +95,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [compaction-hides-lost-tag](compaction-hides-lost-tag.md) | A compaction hid the loss of a tag |
 | [compaction-loses-audit-entries](compaction-loses-audit-entries.md) | A kill just after a compaction lost entries of the audit log |
 | [compaction-revives-void-test](compaction-revives-void-test.md) | Compaction revives an unanswered test that had no supply |
+| [completed-order-leaves-section-unproved](completed-order-leaves-section-unproved.md) | A transfer that only an order's completion recorded left its section unproved |
 | [completed-order-leaves-silent-switch-open](completed-order-leaves-silent-switch-open.md) | A silent switch counted as open after an order had closed it |
 | [compressed-write-loses-its-reserve](compressed-write-loses-its-reserve.md) | Viewers' uploads blocked an operator's compressed write |
 | [confirmed-trip-drops-suspect-behind-tie-mark](confirmed-trip-drops-suspect-behind-tie-mark.md) | A confirmed trip drops a suspect behind an early tie mark |
@@ -117,9 +124,11 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [crash-restart-forgets-fault](crash-restart-forgets-fault.md) | New cabinets erased part of a located fault |
 | [crash-restart-invents-faults](crash-restart-invents-faults.md) | New cabinets made healthy segments faulted |
 | [crew-sequences-mislead-estimate](crew-sequences-mislead-estimate.md) | A segment behind a possible trip stays listed as held after its feeder returns |
+| [crew-tie-exposes-tag-to-reclose](crew-tie-exposes-tag-to-reclose.md) | A reclose reaches a tag after a crew's close of a tie |
 | [damaged-history-fails-client](damaged-history-fails-client.md) | One damaged history failed the command |
 | [damaged-old-entry-causes-crash-loop](damaged-old-entry-causes-crash-loop.md) | One flipped bit in a deleted entry ended a replica at every start |
 | [damaged-snapshot-stalls-start](damaged-snapshot-stalls-start.md) | A damaged snapshot kept a replica silent for 16 s for each megabyte |
+| [deadlocks-named-no-way-out](deadlocks-named-no-way-out.md) | Three states served nothing, and the status named no way out |
 | [delayed-gateway-alarm-flaps](delayed-gateway-alarm-flaps.md) | A gateway that was 100 ms behind raised its alarm only now and then |
 | [delayed-gateway-still-used](delayed-gateway-still-used.md) | A gateway that was seconds behind stayed in use |
 | [delayed-report-clears-later-lateral-fault](delayed-report-clears-later-lateral-fault.md) | A delayed repair report cleared a later fault behind a fuse |
@@ -131,6 +140,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [dialog-keeps-old-effect](dialog-keeps-old-effect.md) | A dialog confirmed an effect that no longer held |
 | [disabled-feeder-picks-up-load](disabled-feeder-picks-up-load.md) | A disabled or advisory feeder picked up load automatically |
 | [distant-leader-hands-over-late](distant-leader-hands-over-late.md) | A distant leader kept leading for 11 s after the others' field links had returned |
+| [diverged-backup-replaces-whole-one](diverged-backup-replaces-whole-one.md) | The backup of a diverged log replaced a whole backup |
 | [diverged-manifest-leader-refuses-writes](diverged-manifest-leader-refuses-writes.md) | A replica that refused every token stayed leader |
 | [diverged-pair-waits-for-lost-replica](diverged-pair-waits-for-lost-replica.md) | One old disk left three running replicas with no leader |
 | [diverged-peer-counts-as-proof](diverged-peer-counts-as-proof.md) | A diverged replica that never restarted blocks the election |
@@ -141,9 +151,11 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [earlier-controller-rejects-new-grant](earlier-controller-rejects-new-grant.md) | A controller of the previous release rejected every grant beside a revoked one |
 | [earlier-events-strand-healthy-zones](earlier-events-strand-healthy-zones.md) | Earlier events left healthy zones unproved |
 | [earlier-fuse-trip-clears-located-fault](earlier-fuse-trip-clears-located-fault.md) | After an earlier fuse trip, a listed fault was forgotten |
+| [earlier-stop-hides-grid-loss](earlier-stop-hides-grid-loss.md) | An earlier stop of closing hid a lost grid |
 | [early-closed-mark-defeats-tag](early-closed-mark-defeats-tag.md) | A closed mark that preceded the crew's close was lost, and automation then energized a confirmed tag |
 | [early-closed-mark-masks-open-mark](early-closed-mark-masks-open-mark.md) | A supply by an early closed mark hid a fault behind an open mark |
 | [early-cut-divides-retest](early-cut-divides-retest.md) | An early cut divided the segments of a running retest |
+| [early-flag-ends-adapter-history](early-flag-ends-adapter-history.md) | A flag long before a loss ended the adapter's history |
 | [early-fuse-mark-erases-possible-trip](early-fuse-mark-erases-possible-trip.md) | An early closed mark of a fuse erased its possible trip |
 | [early-fuse-mark-overruled](early-fuse-mark-overruled.md) | A fuse that was marked closed before its close counted as open after it |
 | [early-mark-ends-unsensed-hold](early-mark-ends-unsensed-hold.md) | An early closed mark ended the hold of a segment with no controller |
@@ -180,6 +192,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [failed-recloser-clears-fault-behind-it](failed-recloser-clears-fault-behind-it.md) | A recloser that failed to trip cleared the fault behind it |
 | [failed-test-after-hand-close-and-reboot](failed-test-after-hand-close-and-reboot.md) | A plan whose close failed its line test was shown as applied |
 | [failed-test-extents-and-positions](failed-test-extents-and-positions.md) | Wrong extents of failed tests, and a closed switch proved open |
+| [failed-test-on-long-feeder-deposes-leaders](failed-test-on-long-feeder-deposes-leaders.md) | A failed line test on a long feeder deposed the leader |
 | [failed-transfer-starts-no-pause](failed-transfer-starts-no-pause.md) | A transfer whose close failed started no pause |
 | [failed-write-exits-with-no-restart](failed-write-exits-with-no-restart.md) | systemd never restarted a program that had panicked |
 | [failover-clears-suspect-beside-silent-controller](failover-clears-suspect-beside-silent-controller.md) | A new leader counted a silent controller as a sensor |
@@ -188,6 +201,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [failover-forgets-source-losses](failover-forgets-source-losses.md) | A failover forgot ended losses of sources, or repeated one |
 | [failover-invents-possible-trip](failover-invents-possible-trip.md) | A new leader suspected further fuses after the blown one was marked |
 | [failover-reexamines-explained-passage](failover-reexamines-explained-passage.md) | A failover makes cleared segments suspect behind a marked fuse |
+| [false-answers-found-by-fuzz](false-answers-found-by-fuzz.md) | False answers that the new check found |
 | [false-fuse-alarms](false-fuse-alarms.md) | Intact fuses counted as blown |
 | [false-mark-of-candidate-exposes-tag](false-mark-of-candidate-exposes-tag.md) | A false open mark of a candidate recloser let automation energize a tag |
 | [faster-one-way-gateway-blocks-commands](faster-one-way-gateway-blocks-commands.md) | A gateway that fails only toward the field gets every command if the other is slower |
@@ -329,6 +343,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [latched-entry-with-missed-exit](latched-entry-with-missed-exit.md) | One latched flag and a missed exit cleared a fault |
 | [late-answers](late-answers.md) | Plans that were shown late or as failed, and versions that fell |
 | [late-exits-unlist-blown-fuse](late-exits-unlist-blown-fuse.md) | A late report of another fault takes a blown fuse off the outages |
+| [late-false-flag-explains-outage](late-false-flag-explains-outage.md) | A late false flag explained an outage after a good mark |
 | [late-fuse-report-voids-repair](late-fuse-report-voids-repair.md) | A fuse that was replaced during a radio outage stranded its zone |
 | [late-heartbeat-completes-move](late-heartbeat-completes-move.md) | The heartbeat that completed a move lowered a verdict, and was not logged |
 | [late-join-during-election](late-join-during-election.md) | A late replica deposed the leader that was about to prove it |
@@ -346,6 +361,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [late-report-leaves-live-lateral-faulted](late-report-leaves-live-lateral-faulted.md) | A late report left a live lateral faulted |
 | [late-report-strands-unsensed-lateral](late-report-strands-unsensed-lateral.md) | A late report does not clear a segment that has a lateral with no sensor |
 | [late-sensors](late-sensors.md) | Grouping the readings of one trip, untested closes, holds, modes, and log time without a leader |
+| [late-witnesses-block-commands-after-takeover](late-witnesses-block-commands-after-takeover.md) | Witnesses that reported after a takeover's resume took no command |
 | [later-fault-explains-failed-test](later-fault-explains-failed-test.md) | A later fault nearby ended the suspect of a failed test |
 | [later-step-delays-cold-pickup](later-step-delays-cold-pickup.md) | A later forecast step excuses no cold load |
 | [later-trip-clears-possible-trip-zone](later-trip-clears-possible-trip-zone.md) | A later trip cleared a segment in the zone of a possible trip |
@@ -353,6 +369,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [later-trip-hides-open-by-hand](later-trip-hides-open-by-hand.md) | A later trip hid a crew's open |
 | [lateral-incidents-missed-or-kept](lateral-incidents-missed-or-kept.md) | Lateral incidents that were missed, split or kept |
 | [laterals-stop-retests](laterals-stop-retests.md) | Laterals and manual switches stopped the search for a fault |
+| [leader-only-link-refuses-short-queries](leader-only-link-refuses-short-queries.md) | A follower that reached only the leader refused short queries |
 | [leader-prefix-error-has-no-refusal](leader-prefix-error-has-no-refusal.md) | A forwarded call failed with no Refusal |
 | [leader-that-cannot-commit-keeps-leading](leader-that-cannot-commit-keeps-leading.md) | A leader whose entries did not arrive kept leading |
 | [leads-on-keys-and-shutdown](leads-on-keys-and-shutdown.md) | Four leads on keys and shutdown were real |
@@ -378,10 +395,12 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [long-lists-hold-event-loop](long-lists-hold-event-loop.md) | A whole list of tags or outages held the event loop for longer than a heartbeat |
 | [loop-block-audited-as-tag-block](loop-block-audited-as-tag-block.md) | The auditor took the block of a loop for one that outlasts its tag |
 | [lost-close-proves-recloser-open](lost-close-proves-recloser-open.md) | A close that the log had lost left a closed recloser counted as open |
+| [lost-dnp3-response-leaves-segment-locating](lost-dnp3-response-leaves-segment-locating.md) | A lost response left a segment `locating` with no end |
 | [lost-entries-leave-untestable-segments](lost-entries-leave-untestable-segments.md) | After a possible loss of entries, healthy segments with no line test stayed dead |
 | [lost-epoch-blocks-commands](lost-epoch-blocks-commands.md) | After one old disk, a switch took no command until the log passed a lost epoch |
 | [lost-grant-version-defeats-new-tag](lost-grant-version-defeats-new-tag.md) | A grant from lost entries opened a switch under a new tag |
 | [lost-grid-breakers-stay-closed](lost-grid-breakers-stay-closed.md) | The breakers of a lost grid stayed closed |
+| [lost-move-report-delays-applied](lost-move-report-delays-applied.md) | On a narrowband radio, one lost report made a plan show as applied late |
 | [lost-next-authority-blocks-rotation](lost-next-authority-blocks-rotation.md) | A safe copy could not finish a rotation of the authority |
 | [lost-open-awaits-events](lost-open-awaits-events.md) | After lost entries, an open switch counted as closed until its events arrived |
 | [lost-open-holds-nothing](lost-open-holds-nothing.md) | An operator's lost open of a dead switch held nothing |
@@ -390,6 +409,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [lost-report-retried-at-dead-replica](lost-report-retried-at-dead-replica.md) | A fault was isolated late when its only report was lost and repeated to a dead replica |
 | [lost-test-result-is-forgotten](lost-test-result-is-forgotten.md) | A line test whose result was lost with its cabinet was forgotten |
 | [lower-nominal-load-lowers-measurement](lower-nominal-load-lowers-measurement.md) | Lowering a dead segment's `kw` lowered its measured load |
+| [manual-breaker-clears-head-fault](manual-breaker-clears-head-fault.md) | Behind a breaker with no controller, faults counted as clear or doubtful |
 | [manual-open-blocks-upstream-restoration](manual-open-blocks-upstream-restoration.md) | An open manual switch blocked the restoration of the segments upstream of it |
 | [manual-open-strands-fused-lateral](manual-open-strands-fused-lateral.md) | An open by hand left a healthy fused lateral unproved |
 | [manual-switch-above-fault-invents-hold](manual-switch-above-fault-invents-hold.md) | A fault below an untouched manual switch became a hold |
@@ -402,6 +422,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [mark-open-invents-faults](mark-open-invents-faults.md) | A prompt `mark open` placed faults in healthy segments |
 | [marks-left-segments-unproved](marks-left-segments-unproved.md) | 22 healthy segments were dead at the end of two record checks |
 | [measured-load-counted-twice](measured-load-counted-twice.md) | Raising the forecast to the measured load counted that load twice |
+| [merged-flags-counted-as-stranded](merged-flags-counted-as-stranded.md) | The checks took latched flags for counters |
 | [merged-skips-exclude-intact-replica](merged-skips-exclude-intact-replica.md) | After 65 restarts within a bare majority, the third replica could not rejoin |
 | [missed-trip-in-loop](missed-trip-in-loop.md) | A missed flag at a tripped breaker stranded a segment of a loop |
 | [mode-change-heard-late](mode-change-heard-late.md) | Nearly half of the controllers heard a new mode later than 2 s |
@@ -409,10 +430,12 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [model-change-drops-hold](model-change-drops-hold.md) | A model change ended a hold |
 | [model-change-drops-late-interruption](model-change-drops-late-interruption.md) | A model change dropped an interruption that was reported late |
 | [model-change-drops-masked-mode](model-change-drops-masked-mode.md) | A strict system mode made a model change drop a feeder's mode |
+| [model-change-ends-blown-fuse-interruption](model-change-ends-blown-fuse-interruption.md) | A change of the model ended a blown fuse's interruption |
 | [model-change-erases-interruption](model-change-erases-interruption.md) | Removing a dead segment erased its interruption |
 | [model-change-faults-healthy-segments](model-change-faults-healthy-segments.md) | A model change placed faults in healthy segments |
 | [model-change-forgets-located-fault](model-change-forgets-located-fault.md) | A model change forgot a fault behind a manual switch |
 | [model-change-hides-blown-fuse](model-change-hides-blown-fuse.md) | A model change just after a fuse blew suppressed its alarm |
+| [model-change-in-grid-loss-drops-history](model-change-in-grid-loss-drops-history.md) | A model change in a lost grid dropped its events at every replica |
 | [model-change-invents-hold](model-change-invents-hold.md) | A model change held a tripped segment |
 | [model-change-keeps-approval-version](model-change-keeps-approval-version.md) | An approval was accepted after a model change had raised the plan's load |
 | [model-change-moves-manual-switch](model-change-moves-manual-switch.md) | A model change overwrote a manual switch's position |
@@ -439,9 +462,13 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [new-cabinet-lowers-inherited-verdict](new-cabinet-lowers-inherited-verdict.md) | A verdict falls after a new cabinet behind a silent switch |
 | [new-cabinet-widens-failed-test](new-cabinet-widens-failed-test.md) | A new cabinet widened a failed line test |
 | [new-cabinets-lose-dead-time](new-cabinets-lose-dead-time.md) | Replacing a dead segment's cabinets gave it the full cold load |
+| [new-cabinets-prove-close-undone](new-cabinets-prove-close-undone.md) | New cabinets proved that a close in doubt had never happened |
+| [new-cabinets-strand-load](new-cabinets-strand-load.md) | Four ways in which new cabinets left healthy load dead |
 | [new-cluster-grants-inhibited](new-cluster-grants-inhibited.md) | After a new `init`, local isolation was off while the cluster was ready |
 | [new-grant-cuts-off-relayed-controller](new-grant-cuts-off-relayed-controller.md) | A new grant made a relayed controller silent |
 | [new-leader-and-cabinets-lose-dead-time](new-leader-and-cabinets-lose-dead-time.md) | New cabinets after a change of leader caused the highest cold load |
+| [new-leader-forgets-silence](new-leader-forgets-silence.md) | A new leader took silent controllers for sensors in contact |
+| [next-action-cannot-end-live-outage](next-action-cannot-end-live-outage.md) | The next action of a supplied segment changed nothing |
 | [no-leader-after-first-start](no-leader-after-first-start.md) | Five running replicas elected no leader after a first start |
 | [no-overvoltage-limit](no-overvoltage-limit.md) | A restoration took a bus to 1.13 pu |
 | [no-relief-after-forecast-raised](no-relief-after-forecast-raised.md) | An overloaded backup got no relief and no alarm if the forecast was right |
@@ -450,8 +477,10 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [offline-backup-tail-hides-lost-tag](offline-backup-tail-hides-lost-tag.md) | After the restore of an offline backup, a switch with a lost tag opened |
 | [offline-certificate-revives-token](offline-certificate-revives-token.md) | `rotate-certificate --offline` from an older cluster directory revived a revoked token |
 | [offline-rotation-revokes-nothing](offline-rotation-revokes-nothing.md) | `rotate-certificate --offline` told the running majority nothing |
+| [old-adapter-state-continues-history](old-adapter-state-continues-history.md) | An old copy of an adapter's state continued its history |
 | [old-cabinet-disk-opens-tagged-switch](old-cabinet-disk-opens-tagged-switch.md) | An old cabinet disk let a grant open a tagged switch |
 | [old-cluster-grant-defeats-tag](old-cluster-grant-defeats-tag.md) | A grant of an earlier cluster opened a switch under a confirmed tag |
+| [old-disk-after-restore-corrupts-history](old-disk-after-restore-corrupts-history.md) | An old disk after a restore corrupted every history |
 | [old-disk-exits-after-restore](old-disk-exits-after-restore.md) | A replica on an old disk exited once its group had grown and been restored |
 | [old-disk-revives-token](old-disk-revives-token.md) | One old disk and one stopped replica revived a revoked token |
 | [old-incident-report-clears-new-fuse](old-incident-report-clears-new-fuse.md) | A report with an earlier incident ended the search for a later blown fuse |
@@ -473,6 +502,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [open-mark-after-tie-mark-hides-fault](open-mark-after-tie-mark-hides-fault.md) | An open mark after a tie mark hides a fault behind a silent indicator |
 | [open-mark-behind-unreported-close](open-mark-behind-unreported-close.md) | A fault after an unreported close counts as clear behind an open mark |
 | [open-mark-holds-no-unsensed-segment](open-mark-holds-no-unsensed-segment.md) | A marked open did not hold a segment with no sensor |
+| [open-of-unmarked-tie-before-election](open-of-unmarked-tie-before-election.md) | An open beside a close with no mark held nothing |
 | [open-with-empty-battery-is-not-held](open-with-empty-battery-is-not-held.md) | Automation closed a switch that a crew had opened while its battery was empty |
 | [opendss-line-ratings-and-voltage-limit](opendss-line-ratings-and-voltage-limit.md) | Line ratings and voltage limits of a script were ignored |
 | [opendss-secondary-generation-hides-phase-load](opendss-secondary-generation-hides-phase-load.md) | One-phase generation on a secondary hid load from its phase |
@@ -489,10 +519,15 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [order-hides-fault-behind-its-tie](order-hides-fault-behind-its-tie.md) | After an order, automation closed onto a fault behind that order's tie |
 | [order-list-blocks-event-loop](order-list-blocks-event-loop.md) | A list of orders blocked the event loop, and timed out |
 | [order-misdirects-blocks-of-untested-close](order-misdirects-blocks-of-untested-close.md) | Under an order, a close with no line test blocked only the former supply |
+| [order-of-remote-tie-escapes-utility-allowance](order-of-remote-tie-escapes-utility-allowance.md) | An order for a switch with a controller reserved nothing under the utility's allowance |
+| [order-tie-leaves-zone-unproved](order-tie-leaves-zone-unproved.md) | An open order for a manual tie left a healthy zone unproved |
+| [orders-on-ties-and-tags-stall-leader](orders-on-ties-and-tags-stall-leader.md) | Orders on every tie, with many tags, stalled each leader |
 | [orders-share-a-switch](orders-share-a-switch.md) | Simultaneous orders lost or shared a switch |
 | [original-disk-beside-diverged-replica](original-disk-beside-diverged-replica.md) | Two diverged replicas blocked the election, and the status advised a harmful restore |
 | [other-fuse-leaves-reclosed-lateral-unproved](other-fuse-leaves-reclosed-lateral-unproved.md) | Other fuse leaves reclosed lateral unproved |
 | [other-version-shows-no-problem](other-version-shows-no-problem.md) | A replica of another version showed no problem |
+| [outage-above-blown-recloser](outage-above-blown-recloser.md) | An outage above a blown recloser stranded the load beyond it |
+| [outage-list-with-manual-tie-stalls-every-leader](outage-list-with-manual-tie-stalls-every-leader.md) | One list of outages stalled each leader in turn |
 | [outage-names-neighbours-allowance](outage-names-neighbours-allowance.md) | An outage named a neighbour's allowance |
 | [outage-query-by-buses-deposes-leader](outage-query-by-buses-deposes-leader.md) | A list of outages by bus deposed the leader |
 | [outage-without-majority-confirms-later-forecast](outage-without-majority-confirms-later-forecast.md) | A segment that lost supply with no majority confirmed a later forecast step |
@@ -512,6 +547,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [pending-close-joins-two-trips](pending-close-joins-two-trips.md) | A pending close joined two trips, and cleared a shown fault |
 | [pending-return-undoes-later-switching](pending-return-undoes-later-switching.md) | An old return to normal undid an operator's later transfer |
 | [pickup-through-marked-order-switch](pickup-through-marked-order-switch.md) | Automation supplied further load through an order's switch once its step was marked |
+| [pickup-through-reported-order-close](pickup-through-reported-order-close.md) | An order whose close was done kept a whole feeder from picking up load |
 | [ping-timeout-cuts-slow-answer](ping-timeout-cuts-slow-answer.md) | A large answer never arrived over 56 kbit/s |
 | [plan-beside-order](plan-beside-order.md) | A plan moved a switch beside an order, after an open mark with no open |
 | [plan-changes-within-one-version](plan-changes-within-one-version.md) | A plan showed as running and then as applied at one version |
@@ -527,6 +563,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [proposal-alternates-between-ties](proposal-alternates-between-ties.md) | A proposal alternated between two equal ties |
 | [provision-writes-undelivered-key](provision-writes-undelivered-key.md) | `provision` wrote a key generation that no replica had |
 | [pulled-fuse-counts-as-blown](pulled-fuse-counts-as-blown.md) | A fuse that a crew pulls counts as blown, and its open mark is ignored |
+| [queries-refused-after-lost-disk-with-no-downlink](queries-refused-after-lost-disk-with-no-downlink.md) | An intact majority waited for witnesses that it did not need |
 | [radio-forwards-in-a-loop](radio-forwards-in-a-loop.md) | A damaged receiver address made the radio emulator forward in a loop |
 | [radio-return-blames-healthy-gateway](radio-return-blames-healthy-gateway.md) | When a collector returned, the alarm named the healthy gateway |
 | [ready-while-controllers-silent](ready-while-controllers-silent.md) | The cluster was ready while most controllers were silent |
@@ -543,6 +580,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [regained-controller-keeps-tag-confirmed](regained-controller-keeps-tag-confirmed.md) | A tag stayed confirmed when its switch gained a controller |
 | [relayed-controller-never-polled-again](relayed-controller-never-polled-again.md) | A relayed controller that fell silent was never polled again |
 | [release-covers-later-outage](release-covers-later-outage.md) | An earlier release freed a later open by hand |
+| [release-crosses-ordered-switch](release-crosses-ordered-switch.md) | A release crossed the open switch of an order |
 | [release-hold-crosses-open-tie](release-hold-crosses-open-tie.md) | A release crossed an open tie |
 | [relief-margin-outlasts-spike](relief-margin-outlasts-spike.md) | The margin of a repeated relief kept a segment dead after the load had fallen |
 | [relief-oscillates-on-picked-up-load](relief-oscillates-on-picked-up-load.md) | Relief dropped a grown load, and restoration picked it up again without end |
@@ -585,10 +623,12 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [report-drops-avoided-minutes](report-drops-avoided-minutes.md) | Avoided minutes after the end of a period counted in none |
 | [report-drops-interruption-at-period-end](report-drops-interruption-at-period-end.md) | An interruption across the end of a period counted in none |
 | [report-forgets-long-repair](report-forgets-long-repair.md) | The report forgot a fault whose repair took over 10 minutes |
+| [report-ignores-work-time](report-ignores-work-time.md) | The report ignored `--at` |
 | [report-repeats-avoided-minutes](report-repeats-avoided-minutes.md) | The report counted avoided minutes once for each open fault |
 | [report-to-epoch-reports-to-now](report-to-epoch-reports-to-now.md) | `report --to 1970-01-01` reported up to now |
 | [restart-delays-forecast-and-due-time](restart-delays-forecast-and-due-time.md) | A restore delayed the forecast by the backup's age |
 | [restart-holds-tripped-segment](restart-holds-tripped-segment.md) | A restart of the replicas held a segment that a trip had de-energized |
+| [restart-reopens-first-reports](restart-reopens-first-reports.md) | A restart after a restore let late witnesses pass with no stop |
 | [restarted-leader-answers-unknown](restarted-leader-answers-unknown.md) | A restarted leader answers `unknown` for 15 s |
 | [restoration-defeats-pending-return](restoration-defeats-pending-return.md) | Restoration closed a tie beside a pending return, which then ended unfinished |
 | [restore-counts-silent-tie-as-open](restore-counts-silent-tie-as-open.md) | After a restore, a silent tie counted as open |
@@ -607,6 +647,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [restore-stops-isolation](restore-stops-isolation.md) | After a restore, no fault was isolated and no switch could be opened |
 | [restore-twice-reuses-tag-ids](restore-twice-reuses-tag-ids.md) | Two restores of one backup gave out the same ids |
 | [restore-with-new-cabinet-closes-opened-switch](restore-with-new-cabinet-closes-opened-switch.md) | After a restore with new cabinets, automation closed a switch that a person had opened |
+| [restore-with-silent-radios-stalls-leader](restore-with-silent-radios-stalls-leader.md) | A restore with silent radios stalls the leader |
 | [restored-repair-hides-later-fault](restored-repair-hides-later-fault.md) | A restored repair report hid a later fault |
 | [restored-segment-stays-listed-dead](restored-segment-stays-listed-dead.md) | A restored segment beside a blown fuse is listed as dead for about 40 s |
 | [restored-tag-not-enforced](restored-tag-not-enforced.md) | After a restore, a switch moved under a tag shown as confirmed |
@@ -634,6 +675,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [returning-last-write-discarded](returning-last-write-discarded.md) | A returning replica discarded a lost write with no conflict |
 | [returning-sensor-clears-trip-suspect](returning-sensor-clears-trip-suspect.md) | A returning sensor clears the suspect of a possible trip |
 | [reused-address-stops-gateways](reused-address-stops-gateways.md) | A removed replica's address, given to another, stopped the gateways |
+| [reversed-tester-overlooked](reversed-tester-overlooked.md) | A tester beyond the live neighbour counted as unusable |
 | [review-of-check-changes](review-of-check-changes.md) | Review of the changes to checks and tests |
 | [revocation-silences-detoured-neighbour](revocation-silences-detoured-neighbour.md) | A controller with no uplink and no valid peer key stayed silent |
 | [rolling-replacement-erases-history](rolling-replacement-erases-history.md) | A rolling replacement erased the history |
@@ -645,6 +687,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [second-controller-stale-position](second-controller-stale-position.md) | A displaced controller process reported a stale position as fresh |
 | [second-election-on-slow-disks](second-election-on-slow-disks.md) | Plans showed as applied late on slow disks, or through a lossy leader |
 | [second-fuse-hides-first-fuse](second-fuse-hides-first-fuse.md) | A second blown fuse hid the first |
+| [second-restore-forgets-lost-tag](second-restore-forgets-lost-tag.md) | A second restore forgot the first one's loss |
 | [second-silent-meter-discards-measured-load](second-silent-meter-discards-measured-load.md) | A second silent meter discarded the measured load |
 | [second-trip-after-blown-fuse](second-trip-after-blown-fuse.md) | An earlier passage kept a late report from clearing a segment |
 | [sectionalizer-opens-under-fault-current](sectionalizer-opens-under-fault-current.md) | A sectionalizer was opened as dead under fault current |
@@ -652,6 +695,8 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [sensorless-outage-dated-late](sensorless-outage-dated-late.md) | An outage of a segment with no sensor was dated from the radio's return |
 | [series-fuses-strand-their-supply](series-fuses-strand-their-supply.md) | Two possible trips in series stranded the segment before them |
 | [settled-leads](settled-leads.md) | What became of the leads at `6ad9d68` |
+| [shared-loss-singles-out-manual-recloser](shared-loss-singles-out-manual-recloser.md) | A recloser with no controller counted as tripped, and its load as zero |
+| [short-sequence-strands-load](short-sequence-strands-load.md) | A silent recloser with one or two shots stranded load |
 | [shown-faults-cleared](shown-faults-cleared.md) | Shown faults counted as clear |
 | [silence-across-marks-leaves-lateral-unproved](silence-across-marks-leaves-lateral-unproved.md) | Silence across both marks left a healthy lateral unproved |
 | [silent-breaker-hides-overload](silent-breaker-hides-overload.md) | A silent breaker hid an overload |
@@ -664,12 +709,14 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [silent-recloser-after-restart](silent-recloser-after-restart.md) | A later outage voided the proof of a silent recloser's trip |
 | [silent-sensor-lets-mark-erase-fault](silent-sensor-lets-mark-erase-fault.md) | An early closed mark erased a fault whose sensor was silent |
 | [silent-tie-delays-isolation](silent-tie-delays-isolation.md) | A silent tie delayed isolation by the longest sequence in the network |
+| [simulated-collapse-ends-at-tie](simulated-collapse-ends-at-tie.md) | A simulated tie showed voltage on a collapsed segment |
 | [slow-disk-schedule-delays-result](slow-disk-schedule-delays-result.md) | A command's result came 5 s late after the disks had recovered |
 | [slow-link-never-gets-list](slow-link-never-gets-list.md) | An answer that took over 2 s never arrived |
 | [slow-open-by-hand-is-not-held](slow-open-by-hand-is-not-held.md) | Automation closed a switch that a crew had cranked open |
 | [slow-queries-retain-pooled-buffers](slow-queries-retain-pooled-buffers.md) | Slow uploads retained large pooled buffers |
 | [slow-recovery-then-handover](slow-recovery-then-handover.md) | A plan was shown late after a slow recovery and a handover |
 | [small-event-pages-exhaust-memory](small-event-pages-exhaust-memory.md) | Short pages of the history exhausted a replica's memory |
+| [source-loss-during-operator-transfer-keeps-hold](source-loss-during-operator-transfer-keeps-hold.md) | A brief loss of the source kept the switch of an operator's transfer held |
 | [split-segment-counted-twice](split-segment-counted-twice.md) | The report counted part of a split segment twice |
 | [stale-approval-energizes-more](stale-approval-energizes-more.md) | An approval at an old version energized a segment that nobody reviewed |
 | [stale-copy-revives-token](stale-copy-revives-token.md) | Repeating a refused command from an older copy of `cluster/` revived revoked tokens |
@@ -678,6 +725,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [stale-status-ends-possible-trip](stale-status-ends-possible-trip.md) | A status from before a trip ended a silent recloser's possible trip |
 | [stalled-readers-exhaust-memory](stalled-readers-exhaust-memory.md) | Answers that nobody read stayed in memory |
 | [stalled-requests-block-all-writes](stalled-requests-block-all-writes.md) | Stalled requests never timed out, and blocked every write |
+| [standby-breakers](standby-breakers.md) | A feeder with no segment ignored its mode, and crashed the leader |
 | [standby-transformer-skews-powerflow](standby-transformer-skews-powerflow.md) | A dead standby transformer changed the load flow |
 | [start-open-behind-unsupplied-recloser](start-open-behind-unsupplied-recloser.md) | A `start` switch opens in the first dead time of a recloser that has lost its supply |
 | [start-switch-opens-in-unreported-sequence](start-switch-opens-in-unreported-sequence.md) | A `start` switch opened in a first dead time that the leader had not seen |
@@ -718,8 +766,11 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [takeover-hides-earlier-stop](takeover-hides-earlier-stop.md) | A restore or a takeover hid an operator's stop of closing |
 | [takeover-refused-after-reversal](takeover-refused-after-reversal.md) | A takeover was refused after an interrupted reversal of `set-group` |
 | [takeover-sends-uncommitted-closes](takeover-sends-uncommitted-closes.md) | A takeover sent closes that had never committed |
+| [takeover-skips-survivor-after-manifest-copy](takeover-skips-survivor-after-manifest-copy.md) | A takeover removed a survivor that held the newest log |
+| [takeover-strands-every-outage](takeover-strands-every-outage.md) | After a takeover, no outage on an ordinary fleet was restored without a line test |
 | [temporary-fault-returns-at-open-mark](temporary-fault-returns-at-open-mark.md) | A cleared temporary fault returned at an open mark |
 | [third-close-strands-tied-lateral](third-close-strands-tied-lateral.md) | Three untested closes stranded a zone with a tied lateral |
+| [third-interruption-refused](third-interruption-refused.md) | A search ended before it had tested every healthy suspect |
 | [three-faults-leave-untested-suspect](three-faults-leave-untested-suspect.md) | Three simultaneous faults leave a healthy suspect untested (open) |
 | [tie-closed-beside-live-line-tag](tie-closed-beside-live-line-tag.md) | A crew's tie exposed a tag to a reclose |
 | [tie-mark-blocks-fault-reinstatement](tie-mark-blocks-fault-reinstatement.md) | An early closed mark of a tie kept a late open mark from reinstating a fault |
@@ -727,6 +778,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [tie-mark-erases-possible-trip-suspect](tie-mark-erases-possible-trip-suspect.md) | An early closed mark of a tie erased the suspect of a replaced fuse |
 | [tie-mark-faults-fused-lateral](tie-mark-faults-fused-lateral.md) | Marking a manual tie closed placed a fault in a healthy fused lateral |
 | [tie-mark-hides-unreported-trip](tie-mark-hides-unreported-trip.md) | A closed mark on a tie hid an unreported trip |
+| [tie-onto-bolted-fault-strands-supplier](tie-onto-bolted-fault-strands-supplier.md) | A tie that met a bolted fault stranded the feeder that supplied it |
 | [tie-supply-ends-operator-hold](tie-supply-ends-operator-hold.md) | A crew's tie ends the hold of an operator's open (no bug) |
 | [ties-in-doubt-invent-overload](ties-in-doubt-invent-overload.md) | Ties in doubt caused measured overloads that did not exist |
 | [time-limit-seeds](time-limit-seeds.md) | Late restoration and isolation in `fuzz`, by cause |
@@ -737,6 +789,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [transfer-strands-load-behind-silent-sectionalizer](transfer-strands-load-behind-silent-sectionalizer.md) | A transfer interrupted load that it could not supply again |
 | [transfer-waits-for-search-pause](transfer-waits-for-search-pause.md) | A transfer that had become possible waited for up to 80 s |
 | [travelling-switch-keeps-stale-position](travelling-switch-keeps-stale-position.md) | A travelling switch was answered as closed |
+| [trip-after-reclose-faults-healthy-zone](trip-after-reclose-faults-healthy-zone.md) | A trip just after a fuse blows on a reclose leaves a healthy zone faulted (open) |
 | [trip-before-failure-is-seen](trip-before-failure-is-seen.md) | An operator's open stayed `failed`, although its switch had opened before anyone saw that |
 | [trip-beyond-open-tie-hides-blown-fuse](trip-beyond-open-tie-hides-blown-fuse.md) | A trip on another feeder explained a blown fuse's current |
 | [trip-during-open-drops-hold](trip-during-open-drops-hold.md) | A trip upstream during an operator's open let automation backfeed the load that the open was to drop |
@@ -747,6 +800,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [trip-with-no-flag-shows-on-one-side](trip-with-no-flag-shows-on-one-side.md) | A recloser's trip onto a bolted fault left its load side clear |
 | [two-advised-closes-overload-backup](two-advised-closes-overload-backup.md) | One answer advised two closes by hand on the same headroom |
 | [two-advised-ties-parallel-sources](two-advised-ties-parallel-sources.md) | Two closes by hand onto one segment passed the check at the same time |
+| [two-faults-in-loop-share-one-entry](two-faults-in-loop-share-one-entry.md) | A second fault's current cleared the zone of the first |
 | [two-trips-in-loop-strand-segment](two-trips-in-loop-strand-segment.md) | Two trips in a loop left a healthy segment unproved |
 | [unanswered-test-energizes-suspect](unanswered-test-energizes-suspect.md) | A switch with no line test closed onto the suspect of an unanswered test |
 | [unblock-raises-left-blocked-alarm](unblock-raises-left-blocked-alarm.md) | Every release of a tag raised a false `reclosing_left_blocked` |
@@ -754,6 +808,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [undated-outage-gets-full-cold-load](undated-outage-gets-full-cold-load.md) | An outage of seconds counted with the highest cold load |
 | [undecidable-despite-tester-on-third-feeder](undecidable-despite-tester-on-third-feeder.md) | A segment counted as undecidable, although a transfer let it be tested |
 | [undirected-flag-behind-unmarked-tie](undirected-flag-behind-unmarked-tie.md) | Undirected flags behind an unmarked tie blamed the wrong fuse |
+| [undirected-flags-in-loop](undirected-flags-in-loop.md) | The auditor gave undirected flags a direction in a loop |
 | [unequal-history-days-blocks-wait](unequal-history-days-blocks-wait.md) | `status --wait` never ended once a replica kept more days of history than its peers |
 | [unknown-supply-raises-no-alarm](unknown-supply-raises-no-alarm.md) | A segment that was live from an unknown supply raised no alarm |
 | [unlogged-heartbeat-lowers-verdict](unlogged-heartbeat-lowers-verdict.md) | A heartbeat that was not logged lowered a verdict |
@@ -783,6 +838,8 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [unverified-switch-loses-position](unverified-switch-loses-position.md) | A model change recorded an open, held switch as closed |
 | [up-cannot-resume-after-new-switch](up-cannot-resume-after-new-switch.md) | `up` could not resume after a model change added a controller |
 | [up-overwrites-deployed-cluster](up-overwrites-deployed-cluster.md) | `up --dir .` overwrote a deployment's cluster directory |
+| [up-resume-holds-reclosing-feeder](up-resume-holds-reclosing-feeder.md) | `fenmark up` resumed a recloser in a dead time as held |
+| [upgrade-ends-old-survivor-and-learner](upgrade-ends-old-survivor-and-learner.md) | In mid-upgrade, an old survivor and an old learner exited |
 | [upgrade-invents-holds-and-faults](upgrade-invents-holds-and-faults.md) | The upgrade from `238b796` invented holds and faults |
 | [upgrade-marks-held-fault-repaired](upgrade-marks-held-fault-repaired.md) | The upgrade from format 1 took a held fault as repaired |
 | [upgrade-reinstates-released-hold](upgrade-reinstates-released-hold.md) | The upgrade held a segment again whose hold had been released |
@@ -798,6 +855,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [voltage-dip-misaligns-outage-counts](voltage-dip-misaligns-outage-counts.md) | After a dip at some switches, a breaker closed onto a shown fault |
 | [voltage-returns-during-grant-open](voltage-returns-during-grant-open.md) | A false flag at a brief loss of the source opened an adapted switch live |
 | [voter-blocks-key-retire](voter-blocks-key-retire.md) | The voter kept `key retire` refused |
+| [waiting-load-becomes-held-after-return](waiting-load-becomes-held-after-return.md) | Load that waited after its source's return became held |
 | [waiting-tags-stall-leader](waiting-tags-stall-leader.md) | Tags on silent feeders stalled every leader after a restart |
 | [wal-damage-undetected](wal-damage-undetected.md) | A damaged or missing write-ahead log passed for an intact store |
 | [wall-clock-step-changes-durations](wall-clock-step-changes-durations.md) | A step of the wall clock changed the report |
