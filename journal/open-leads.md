@@ -56,6 +56,10 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - The full `ice-days` of seed 1 had 13 wrong answers. Its first 50,000 s have eight: two live laterals, `f3-b98` and `f33-b107`, that are listed as faulted after a reclosing sequence, and six segments of `f41` whose interruption of 0.8 s lasts 8 s. In its short form, a lateral incident once omitted the fuse that had blown.
 - One real run's history showed a dead trunk segment as supplied for 27 s, and another logged one loss of a source as two.
 - When two sources return together, the one that reports first can take the utility's allowance for load of a low priority.
+- At a load average near 190 on 32 cores, `TestEarlierReleaseUtilityResumes/second-release` failed once: the healthy `f1` and `f3` became `faulted` beside the stored fault of `f2`, and stayed so. Its controllers were probably silent for a moment after the upgrade. 18 further runs passed.
+- A backup just after a replica's start can lack that replica's history, whose database opens later. The command then exits 3.
+- At `7e559b80`, one recorded run on real processes left two reclosers blocked at its end, and four segments `close_refused` for over 60 s. It also omitted five dead segments from a list, each near a failure.
+- A manual tie that was marked open, closed with no mark, and then marked and opened again left a healthy segment `faulted`, in one run.
 - For 4 to 7 s after a restore during a large outage, `ListOutages` omitted up to 17% of the dead segments instead of listing them as unknown, in three runs on a loaded machine.
 - In one loss of 1,000 feeders on a loaded machine, a whole feeder became held. The plant may have sensed late.
 - One outage row, of a lateral behind an open mark on a faulted trunk, had no cause and advised to wait for 32 s. After a report of a found fault behind a recloser with no controller, one run listed the healthy segment upstream as `faulted`. Neither repeated on a small network.
@@ -80,6 +84,7 @@ These seeds of `--ordinary --practices` were traced near `a0c9903a`, and are not
 
 None of these was reproduced, and none has a test.
 
+- A later stop of closing replaces the reason, and so [the notice of a lost grid](bugs/earlier-stop-hides-grid-loss.md).
 - With a replica down and silent witnesses, every replica drops the events that await their securing once they exceed [the limit](bugs/model-change-in-grid-loss-drops-history.md).
 - Fault location judges a late report by the indicator mark and the equipment of its time. Lateral incidents, the inference of a silent switch's trip and an outage's origin use that mark too,
   but take `latched_flags`, `fuse_saving` and protection from the present model. A good mark or a model change that `ec8eac45` logged has no time.

@@ -1,7 +1,7 @@
 # Review of the checkers after `d5d803f5`
 
 A reviewer (a model) that wrote none of these commits read each one that changes a checker, the plant, a draw, an existing case or what an existing test asserts.
-A verdict rests on reading alone unless its row names a run. Another model read and accepted the reviewer's own changes up to `b226f730`. Of those, only `406d8704` relaxes a safety check, and `e31e1ed0` widens it.
+A verdict rests on reading alone unless its row names a run. Another model read and accepted the reviewer's own changes up to `f702291b`, and `e31e1ed0`. Of those, only `406d8704` relaxes a safety check, and `e31e1ed0` widens it. The reviewer accepted `8203409c` as equally strict.
 
 ## Verdicts
 
