@@ -24,13 +24,19 @@ func (r *replay) isRequestedProbe(record *trace.Record) bool {
 		})
 }
 
-// mayBeRecordedClosed reports a switch that is closed, or whose open had no report at time t. One with no controller
-// is recorded in its normal position until a person marks it.
+// mayBeRecordedClosed reports a switch that is closed, or whose open was no command and had no report at time t.
+// One with no controller is recorded as its latest mark says, or else in its normal position.
 func (r *replay) mayBeRecordedClosed(index grid.SwitchIndex, t time.Duration) bool {
-	if device, state := &r.model.Switches[index], &r.switches[index]; !device.Remote {
-		return state.closed || !device.NormallyOpen && !state.isMarkedOpen
+	device, state := &r.model.Switches[index], &r.switches[index]
+	switch {
+	case state.closed:
+		return true
+	case !device.Remote:
+		return !state.isMarkedOpen && (!device.NormallyOpen || state.markedAt > 0)
 	}
-	return r.mayAppearInPosition(index, true, t)
+	period := r.history.findPeriod(index, r.now)
+	return period > 0 && r.history.moves[index][period-1].Cause != trace.CauseCommand &&
+		r.mayAppearInPosition(index, true, t)
 }
 
 // isAutomaticProbe reports whether record is a deliberate test of a feeder whose automatic probe may have been on

@@ -68,6 +68,28 @@ func TestRequestedProbeCrossesOnlyAnUnknownOpen(t *testing.T) {
 		{"marked trip", forbidden, story{network: manual, events: events + mark, script: script + "\n12.1 operator 2"}},
 		{"open after the request", "", story{events: events,
 			script: "1.1 operator 0\n10 fault a1\n10.1 trip cbA\n14.1 operator 1\n14.2 manual sA1 open\n" + test}},
+		{"commanded open after the request", forbidden, story{events: events,
+			script: "1.1 operator 0\n10 fault a1\n10.1 trip cbA\n14.1 operator 1\n14.2 open sA1\n" + test}},
 		{"reported trip", forbidden, story{network: equip("sA1", `"kind": "recloser"`), events: events, script: script}},
+	})
+}
+
+func TestRequestedProbeCrossesATrippedTieThatIsMarkedClosed(t *testing.T) {
+	const script = `1.1 operator 0
+		2 manual sA1 closed
+		5 fault a2
+		5.1 trip sA1
+		10 fault a1
+		10.1 trip cbA
+		14.1 operator 1
+		15 line_test_failed cbA probe`
+	events := makeOperation(1, `"stop_closing"`) + "," + makeOperation(14, `"probe_segment", "bus": "a2"`)
+	mark := "," + makeOperation(3, `"mark_switch", "switches": ["sA1"], "mode": "closed"`)
+	tie := append(equip("sA1", `"kind": "recloser", "remote": false, "normally_open": true`),
+		`"to": "b1", "normally_open": true`, `"to": "b1"`)
+	opened := "0.5 manual tieB open\n" + script
+	runPromiseCases(t, ForbiddenMove, []promiseCase{
+		{"marked closed", "", story{network: tie, events: events + mark, script: opened + "\n3.1 operator 2"}},
+		{"unmarked", "closing was stopped", story{network: tie, events: events, script: opened}},
 	})
 }
