@@ -76,13 +76,13 @@ func (r *replay) holdLockoutByHand(index grid.SwitchIndex, record *trace.Record)
 
 // mayExplainLockout reports what could have ended the sequence of a switch that began at start, or have hidden its dead
 // time: its block, a change of voltage on its supply side, a request to operate it, a failure of its controller,
-// or an adapter. A block or a failure that ended over contactTime before start explains nothing.
+// or an adapter. A block, a failure or a request that ended over contactTime before start explains nothing.
 func (r *replay) mayExplainLockout(index grid.SwitchIndex, start time.Duration) bool {
 	device, since := &r.model.Switches[index], start-contactTime
 	hasKeptSupply := func(side grid.SegmentIndex) bool {
 		return r.segments[side].outage == nil && r.segments[side].energizedAt < start
 	}
-	isRequested := func(event int) bool { return r.timeline.operations.writes[event].mayPrecede(r.now) }
+	isRequested := func(event int) bool { return r.isOperatorEventRecent(event, since) }
 	mayHideDeadTime := func(f failure) bool {
 		return f.start <= r.now && f.end >= since && slices.Contains(f.event.ResolveSwitches(r.model), index)
 	}

@@ -22,6 +22,7 @@ func TestLockoutByHandHoldsTheSwitch(t *testing.T) {
 	const deadTime, closed = "10 fault a2\n10.1 trip cbA\n", "10.6 grant sA1\n10.7 grant sA2\n20 close cbA"
 	run := func(script string) story { return story{network: reclosingA, script: deadTime + script} }
 	const lockout, outage = "10.5 lockout cbA manual\n" + closed, "9 failure_start 0\n11 failure_end 0\n"
+	const closeBreaker = `"operate_switch", "switches": ["cbA"], "position": "closed"`
 	runAfter := func(event, script string) story {
 		return story{network: reclosingA, events: event, script: deadTime + script + lockout}
 	}
@@ -36,6 +37,9 @@ func TestLockoutByHandHoldsTheSwitch(t *testing.T) {
 		{"replica", "opened by hand", runAfter(killReplicas("kept"), "9 failure_start 0 1\n11 failure_end 0\n")},
 		{"its earlier radio", "opened by hand",
 			runAfter(makeEvent("radio_down", `"switches": ["cbA"]`), "1 failure_start 0\n2 failure_end 0\n")},
+		{"its request", "", runAfter(makeOperation(9, closeBreaker), "9.1 operator 0\n")},
+		{"its expired request", "opened by hand", story{network: reclosingA, events: makeOperation(1, closeBreaker),
+			script: "1.1 operator 0\n30 fault a2\n30.1 trip cbA\n30.5 lockout cbA manual\n30.6 grant sA1\n30.7 grant sA2\n40 close cbA"}},
 		{"unrelated write", "opened by hand", runAfter(makeOperation(9, `"resume_closing"`), "9.1 operator 0\n")},
 	})
 	expectBlocked(t, run("10.5 lockout cbA manual").audit(t), "a1", "held by an operator")
