@@ -9,6 +9,7 @@ The smallest set that can is ten machines of 8 cores for each run: five replicas
 2. What did the safety fixes up to `8cbb2449` cost at that size, and what are the leader's profiles in `hurricane-full` and `grid-return` there?
 3. After the changes: which targets are met, what is the next bottleneck, and does the auditor find a broken promise?
 4. `grid-return` opened far fewer breakers at `8cbb2449` than in its last run. Is that the machines, or the code? The release then runs on the same ten.
+5. After the later bug fixes, do `hurricane-full` and `grid-return` still keep the promises of safety, at what cost in speed, and why do plans show as applied late? That needs one run of each while a fix is still possible, and one on the final code.
 
 ## How they ran
 
