@@ -109,7 +109,8 @@ ELEMENTS = [
     (0.3, "New Capacitor.bank bus1=n3 kv=12.47 kvar=1500 numsteps=3 states=[0,0,0]\n"
      "New CapControl.k capacitor=bank element=Line.span type=kvar onsetting=350 offsetting=-400",
      "onsetting=600 offsetting=-250 delay=5 terminal=1 voltoverride=y ptratio=60 vmin=110 vmax=128 enabled=no"),
-    (0.3, "New SwtControl.w switchedobj=Line.spur", "state=open|closed action=open|close normal=open|closed delay=0"),
+    (0.3, "New SwtControl.w switchedobj=Line.spur",
+     "state=open|closed action=open|close normal=open|closed delay=0|15|20 lock=yes|no"),
     # Scripts with a Fuse corrupt the engine's heap, so none is drawn.
     (0.2, "New Recloser.k monitoredobj=Line.spur phasetrip=900 groundtrip=900",
      "state=open|closed action=open|close normal=open|closed shots=2"),
@@ -157,10 +158,7 @@ def compare_import(fenmark_path: str, script: str, expected: Solution, directory
                               capture_output=True, text=True)
     if imported.returncode:
         return "refused", imported.stderr
-    if "settle at other taps" in imported.stdout + imported.stderr:
-        return "warns of other taps", ""
-    if "although it is locked or controls are off" in imported.stdout + imported.stderr:
-        return "notes a switch", ""
+    mismatch = "warns of other taps" if "settle at other taps" in imported.stdout + imported.stderr else "differs"
     actual = json.loads(subprocess.check_output(
         [fenmark_path, "powerflow", "--network", network_path, "--json", "--detail"]))
     network = json.loads(network_path.read_text())
@@ -168,11 +166,11 @@ def compare_import(fenmark_path: str, script: str, expected: Solution, directory
         base_volts = 1000 * bus.get("kv", network["sources"][0]["kv"]) / math.sqrt(3)
         for volts, voltage_pu in zip(expected["volts"].get(bus["id"], []), actual["buses"][bus["id"]]):
             if abs(volts / base_volts - voltage_pu) > MAX_VOLTAGE_ERROR_PU:
-                return "differs", f"bus {bus['id']} is at {voltage_pu:.4f} pu, expected {volts / base_volts:.4f}"
+                return mismatch, f"bus {bus['id']} is at {voltage_pu:.4f} pu, expected {volts / base_volts:.4f}"
     for name, currents in expected["amps"].items():
         for expected_a, actual_a in zip(currents, actual["lines"][name]):
             if abs(actual_a - expected_a) > max(MAX_CURRENT_ERROR * expected_a, MIN_CURRENT_ERROR_A):
-                return "differs", f"line {name} carries {actual_a:.2f} A, expected {expected_a:.2f}"
+                return mismatch, f"line {name} carries {actual_a:.2f} A, expected {expected_a:.2f}"
     return "matches", ""
 
 

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"encoding/json"
-	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -69,6 +68,13 @@ func TestOpenDSSRefusesWhatItDoesNotApply(t *testing.T) {
 		{"New LoadShape.s useactaul=yes", `loadshape.s: unknown property in "useactaul=yes"`},
 		{"New LoadShape.s sngfile=x useactual=y\nLoad.town.daily=s", "loadshape.s: sngfile is not supported"},
 		{"New Transformer.t buses=[n3 n4] kvs=[12.47 4.16] taps=[1 1.05]", "transformer.t: is in parallel with step"},
+		{"Edit Line.span geometry=pole\nSolve\nLine.span.b0=3", `master.dss:23: line.span: b0 is "3", which OpenDSS ignores`},
+		{"Edit Line.span geometry=pole\nCalcVoltageBases\nLine.span.length=1", `line.span: length is "1", which OpenDSS`},
+		{"New Storage.s bus1=n3 %cutout=40 varfollowinverter=y kvar=9", "storage.s: its idling loss is above %cutin"},
+		{"CalcVoltageBases\nTransformer.step.leadlag=lead", `transformer.step: leadlag is "lead", which OpenDSS ignores`},
+		{"New SwtControl.w Line.far action=open lock=yes", `swtcontrol.w: action is "open", which OpenDSS ignores`},
+		{"New SwtControl.w Line.far lock=yes state=open", `swtcontrol.w: state is "open", which OpenDSS ignores`},
+		{"New SwtControl.w Line.far action=open\nSet controlmode=off", `swtcontrol.w: action is "open", which OpenDSS`},
 	} {
 		text, expected := test.text, test.expected
 		if _, err := importAfterBase(t, text); err == nil || !strings.Contains(err.Error(), expected) {
@@ -81,6 +87,7 @@ func TestOpenDSSNotesWhatMaySurprise(t *testing.T) {
 	for _, test := range []struct{ text, expected string }{
 		{"New Load.town kw=5", "a duplicate `New` edits the element of that name, and adds none: load.town"},
 		{"New Load.x like=town bus1=n2\n~ kw=5", "edits the element that was copied, not the copy: load.town"},
+		{"New PVSystem.p bus1=n3 pf=0.9 kvarmaxabs=90", "runs at the higher: pvsystem.p"},
 		{"New Recloser.r Line.far normal=open", "as their normal position: recloser.r"},
 		{
 			`New RegControl.r transformer=regulator winding=2 reversible=yes
@@ -144,16 +151,4 @@ func TestOpenDSSModelsThatANetworkLacks(t *testing.T) {
 			return err
 		})
 	}
-}
-
-// DSS C-API 0.14.5 keeps the impedance that the geometry had at the Solve.
-func TestOpenDSSLineThatIsEditedAfterSolve(t *testing.T) {
-	knownbug.ExpectFailure(t, "opendss-order-of-solution", func() error {
-		base := readText(t, engineDirectory+"base.dss")
-		_, detail := importScript(t, base+"Edit Line.span geometry=pole\nSolve\nEdit Line.span b0=3")
-		if actual := *detail.Buses["n2"][0]; math.Abs(actual-0.9700) > 0.002 {
-			return fmt.Errorf("bus n2 is at %.4f pu, expected 0.9700", actual)
-		}
-		return nil
-	})
 }

@@ -14,7 +14,7 @@ Found by a tester (a model), who compared the import with DSS C-API 0.14.5. Fift
 
 **Failed attempts.** With the tester's finds fixed from the engine's source, 200 of 400 scripts of `tools/compare_opendss.py` still differed. The causes were `~` after `like`, which edits the original, sequence values that outlive a matrix, and the engine counting the steps of a delta bank several times. The import follows the first two with a warning. It does not follow the third, which the generator omits. The engine crashes on an `XYCurve` with `points`, so that form was not compared.
 
-**Still different.** Of 2,000 new scripts, 13 differ with no note. In 5 the engine raises a `PVSystem` to `kvarmax` once its output exceeds `kvarmaxabs`. In 6 a `SwtControl` acts after a regulator or a capacitor, which then rests at another step of its band. In 2 the engine keeps a geometry's impedance from an earlier `Solve` despite an edit. Fuses were not generated, since the engine's heap was corrupted in each run that had them.
+**Still different,** until [a later fix](opendss-order-of-solution.md). Of 2,000 new scripts, 13 differ with no note. In 5 the engine raises a `PVSystem` to `kvarmax` once its output exceeds `kvarmaxabs`. In 6 a `SwtControl` acts after a regulator or a capacitor, which then rests at another step of its band. In 2 the engine keeps a geometry's impedance from an earlier `Solve` despite an edit. Fuses were not generated, since the engine's heap was corrupted in each run that had them.
 
 **Published scripts.** Of 293 in `dss-extensions/electricdss-tst` that define or compile a circuit, 68 imported before and 101 do now. `InvControl` is the commonest first cause of a refusal, with 86.
 

@@ -7,7 +7,7 @@ import "slices"
 
 var commands = parseSettings(`
 	+new +edit +more +m +~ +select -save -show +solve +enable +disable -plot -reset +compile +set -dump +open
-	+close -// +redirect -help -quit -? -next -panel -sample +clear -about -calcvoltagebases +setkvbase -buildy
+	+close -// +redirect -help -quit -? -next -panel -sample +clear -about +calcvoltagebases +setkvbase +buildy
 	-get -init -export -fileedit -voltages -currents -powers -seqvoltages -seqcurrents -seqpowers -losses
 	-phaselosses -cktlosses allocateloads -formedit -totals capacity -classes -userclasses -zsc -zsc10
 	-zscrefresh -ysc -puvoltages -varvalues -varnames +buscoords -makebuslist makeposseq reduce -interpolate
@@ -127,7 +127,7 @@ var propertiesByClass = map[string]settingTable{
 		-doc_tripsettinghigh -doc_tripsettingmag -doc_delayinner -doc_phasecurveinner -doc_phasetripinner
 		-doc_tdphaseinner -doc_p1blocking -basefreq +enabled +like`),
 	"swtcontrol": parseSettings(`
-		+switchedobj +switchedterm +action +lock -delay +normal +state -reset -basefreq +enabled +like`),
+		+switchedobj +switchedterm +action +lock +delay +normal +state -reset -basefreq +enabled +like`),
 	"loadshape": parseSettings(`
 		+npts +interval +mult -hour -mean -stddev +csvfile sngfile dblfile action +qmult +useactual -pmax +qmax
 		+sinterval +minterval -pbase -qbase +pmult +pqcsvfile memorymapping=no -interpolation +like`),

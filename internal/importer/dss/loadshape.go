@@ -45,7 +45,7 @@ func (r *interpreter) readPeak(shape *Object) string {
 	isActual := false
 	for _, p := range shape.Properties {
 		if p.Name == "useactual" {
-			isActual = isYes(p.Value)
+			isActual = IsYes(p.Value)
 		}
 	}
 	if !isActual {
@@ -114,7 +114,7 @@ func (r *interpreter) readSeries(value string) (numbers []float64) {
 		case 1:
 			column = int(min(max(r.parseCell(p.value), 1), maxPropertyCount)) - 1
 		case 2:
-			hasHeader = isYes(p.value)
+			hasHeader = IsYes(p.value)
 		default:
 			r.reportProblem("%.80q is not supported in a shape that sizes a load by useactual=yes", p.name+"="+p.value)
 			return nil

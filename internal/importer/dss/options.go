@@ -39,7 +39,7 @@ func (r *interpreter) applyOption(name, value string) {
 	case "element", "object":
 		r.active = r.findObject(value)
 	case "allowduplicates":
-		r.allowsDuplicates = isYes(value)
+		r.allowsDuplicates = IsYes(value)
 	}
 	if property, isForObjects := propertyByOption[name]; isForObjects {
 		for _, object := range r.Objects {
@@ -50,7 +50,8 @@ func (r *interpreter) applyOption(name, value string) {
 	}
 }
 
-func isYes(value string) bool { return value != "" && strings.ContainsRune("yYtT", rune(value[0])) }
+// IsYes reports whether OpenDSS reads value as yes.
+func IsYes(value string) bool { return value != "" && strings.ContainsRune("yYtT", rune(value[0])) }
 
 // addVoltageBase implements SetkVBase, whose parameters are a bus and its kvll or kvln.
 func (r *interpreter) addVoltageBase(parameters []parameter) {

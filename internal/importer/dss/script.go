@@ -68,6 +68,8 @@ type Script struct {
 	// Options holds the parameters of Set, Solve and SetkVBase, in order.
 	Options   []Property
 	Positions map[string]Position
+	// MatrixBuilds lists the commands at which OpenDSS computes the admittances of its elements, in order.
+	MatrixBuilds []int
 	// Warnings lists the commands that OpenDSS runs differently from how they read.
 	Warnings []Warning
 
@@ -83,6 +85,7 @@ func (s *Script) CutAfter(command int) *Script {
 		return slices.DeleteFunc(slices.Clone(properties), func(p Property) bool { return p.Command > command })
 	}
 	earlier := &Script{Options: cutProperties(s.Options), objectByName: map[string]*Object{}}
+	earlier.MatrixBuilds = slices.DeleteFunc(slices.Clone(s.MatrixBuilds), func(build int) bool { return build > command })
 	for _, object := range s.Objects {
 		if object.Command > command {
 			break
@@ -139,7 +142,7 @@ func (r *interpreter) addWarning(text string, object *Object) {
 
 func (r *interpreter) clearCircuit() {
 	r.Objects, r.Positions, r.objectByName, r.active = nil, map[string]Position{}, map[string]*Object{}, nil
-	r.allowsDuplicates, r.Warnings = false, nil
+	r.allowsDuplicates, r.Warnings, r.MatrixBuilds = false, nil, nil
 	r.Options = slices.DeleteFunc(r.Options, func(p Property) bool { return p.Name != "defaultbasefrequency" })
 }
 
@@ -215,6 +218,9 @@ func (r *interpreter) runCommand(command string, parameters []parameter) {
 	case "solve", "solveall":
 		r.addOptions(parameters)
 		r.addOption(SolveOption, "")
+		fallthrough
+	case "calcvoltagebases", "buildy":
+		r.MatrixBuilds = append(r.MatrixBuilds, r.commandCount)
 	}
 }
 

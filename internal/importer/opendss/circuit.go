@@ -18,6 +18,10 @@ type circuit struct {
 	problems *input.Error
 	addNote  func(text string, elements ...string)
 	settings
+	// stopTime ends the controls of a replay. Switches that act from then on do not move.
+	stopTime controlTime
+	// capacitorStates is by the name of the control. A circuit shares it with its replays.
+	capacitorStates map[string]capacitorControlState
 
 	buses      []*bus
 	busByName  map[string]*bus
@@ -88,15 +92,16 @@ type settings struct {
 	// earthModels holds each `Set EarthModel`, which applies to the lines after it.
 	earthModels                        []value
 	areControlsOff, hasSeasonalRatings bool
-	// solves lists the Solve commands.
-	solves []int
+	// controlledSolves lists the Solve commands at which controls are on.
+	controlledSolves []int
 }
 
 func newCircuit(script *dss.Script, problems *input.Error, addNote func(string, ...string)) *circuit {
 	return &circuit{
 		script: script, problems: problems, addNote: addNote, busByName: map[string]*bus{},
 		branchByObject: map[*dss.Object]*branch{}, shuntByObject: map[*dss.Object]*shunt{},
-		lineCodes: map[referenceKey]*conductors{}, isChecked: map[*dss.Object]bool{},
+		lineCodes: map[referenceKey]*conductors{}, isChecked: map[*dss.Object]bool{}, stopTime: scriptEndTime,
+		capacitorStates: map[string]capacitorControlState{},
 	}
 }
 
@@ -163,7 +168,9 @@ func (c *circuit) readOptions() {
 				v.reportProblem("is %.80q, but load growth is not supported; use loadmult", v.Value)
 			}
 		case dss.SolveOption:
-			c.solves = append(c.solves, v.Command)
+			if !c.areControlsOff {
+				c.controlledSolves = append(c.controlledSolves, v.Command)
+			}
 		}
 	}
 	if v, isSet := findLastValue(values, "frequency"); isSet {
@@ -213,6 +220,7 @@ func (c *circuit) readObjects() {
 		switch readObject := readers[object.Class]; {
 		case readObject != nil:
 			c.refuseUnsupported(object)
+			c.refuseIgnoredEdits(object)
 			readObject(object)
 		case controlReaders[object.Class] != nil:
 			controls = append(controls, object)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/cmplx"
+	"slices"
 	"strings"
 
 	"fenmark.example/fenmark/internal/importer/dss"
@@ -139,7 +140,7 @@ func (c *circuit) sampleRegulator(r *regulatorControl) []action {
 	// stepFraction is the part of the needed change that one round makes, so that regulators in series settle.
 	const stepFraction = 0.7
 	b, t := r.branch, r.branch.transformer
-	if !b.isEnergized() {
+	if b.isOpen || !b.isEnergized() && !c.isReplay() { // With no supply, OpenDSS raises the tap to its limit.
 		return nil
 	}
 	w, ratio := &t.windings[r.winding], r.numbers["ptratio"]
@@ -187,6 +188,13 @@ type capacitorControl struct {
 	quantity           string
 	numbers            map[string]float64
 	hasVoltageOverride bool
+}
+
+// capacitorControlState is what a CapControl keeps from one round to the next.
+type capacitorControlState struct {
+	// isClosePending is set while a step waits for its delay. OpenDSS cancels that only for a voltage control,
+	// or if isSwitchedOff: the control has opened the last step.
+	isClosePending, isSwitchedOff bool
 }
 
 func (c *circuit) readCapacitorControl(object *dss.Object) {
@@ -271,11 +279,15 @@ func (c *circuit) sampleCapacitor(k *capacitorControl) []action {
 		return []action{{k.Object, delayS, func() {
 			s.steps[index] = !s.steps[index]
 			s.sumSteps()
+			c.capacitorStates[k.Name] = capacitorControlState{isSwitchedOff: !slices.Contains(s.steps, true)}
 		}}}
 	}
+	state := c.capacitorStates[k.Name]
 	if next > 0 && shouldOpen {
 		return moveStep(next-1, n["delayoff"])
-	} else if next < len(s.steps) && shouldClose {
+	} else if next < len(s.steps) && (shouldClose || state.isClosePending) {
+		state.isClosePending = k.quantity != "volt" && !state.isSwitchedOff
+		c.capacitorStates[k.Name] = state
 		return moveStep(next, n["delay"])
 	}
 	return nil

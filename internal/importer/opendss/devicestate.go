@@ -45,27 +45,29 @@ func (d *deviceState) insertMove(p dss.Property) {
 
 // insertDeviceMoves puts the moves of a device in order with the Open and Close commands. Each edit of a protective
 // device moves its terminal to the device's state. A SwtControl's `state` acts at once, and its `action` or `normal`
-// at the next Solve.
-func (c *circuit) insertDeviceMoves(object *dss.Object) {
+// at the next Solve that has controls on. It returns the times of the latter moves.
+func (c *circuit) insertDeviceMoves(object *dss.Object) (delayedMoves []controlTime) {
 	d, isSwitchControl := deviceState{terminal: "1"}, object.Class == "swtcontrol"
-	var pending *value
-	applyPending := func(command int) {
-		if pending == nil {
+	delayS, isLocked := 120.0, false
+	// pending awaits a Solve, and ignored is the last request to move, if a lock or controlmode=off suppresses it.
+	var pending, ignored *value
+	requestsOpen := func(v *value) bool { return slices.Contains(parseOpenStates(*v), true) }
+	applyPending := func(nextCommand int) {
+		if pending == nil || !c.isEnabled(object) {
 			return
 		}
-		index, _ := slices.BinarySearch(c.solves, pending.Command)
-		move := pending.Property
-		if move.Command = math.MaxInt; index < len(c.solves) {
-			move.Command = c.solves[index]
-		}
-		if move.Command > command {
+		move, hasSolve := c.findControlledSolve(pending.Command)
+		if move.delayS = delayS; move.Command > nextCommand {
 			return
 		}
-		if isOpen := slices.Contains(parseOpenStates(*pending), true); isOpen != d.isOpen[0] && c.isEnabled(object) {
-			d.isOpen = [3]bool{isOpen, isOpen, isOpen}
-			if d.insertMove(move); c.areControlsOff || c.getFlag(object, "lock", false) {
-				c.addNote("assumed: a SwtControl's action applies although it is locked or controls are off", object.Name)
+		if isOpen := requestsOpen(pending); isLocked || !hasSolve {
+			if pending.Name == "action" {
+				ignored = pending
 			}
+		} else if isOpen != d.isOpen[0] && compareControlTimes(move, c.stopTime) < 0 {
+			move.Location, d.isOpen = pending.Location, [3]bool{isOpen, isOpen, isOpen}
+			d.insertMove(move.Property)
+			delayedMoves = append(delayedMoves, move)
 		}
 		pending = nil
 	}
@@ -78,13 +80,25 @@ func (c *circuit) insertDeviceMoves(object *dss.Object) {
 				d.target = c.script.FindObject(v.Value)
 			case v.Name == "monitoredterm" || v.Name == "switchedterm":
 				d.terminal = v.Value
-			case isSwitchControl && (v.Name == "action" || v.Name == "normal"):
-				pending = &v
+			case isSwitchControl && v.Name == "delay":
+				delayS = v.parseNumber()
+			case isSwitchControl && v.Name == "lock":
+				isLocked = dss.IsYes(v.Value) // Published scripts have lock=open, which OpenDSS reads as no.
+			case isLocked && (v.Name == "state" || v.Name == "action"):
+				if ignored = &v; v.Name == "state" { // OpenDSS then forces the position that was last accepted.
+					hasMove = true
+					if pending != nil {
+						isOpen := requestsOpen(pending)
+						d.isOpen, pending = [3]bool{isOpen, isOpen, isOpen}, nil
+					}
+				}
+			case isSwitchControl && !isLocked && (v.Name == "action" || v.Name == "normal"):
+				pending, ignored = &v, nil
 			case v.Name == "state" && object.Class == "fuse":
 				copy(d.isOpen[:], parseOpenStates(v))
 			case v.Name == "state" || v.Name == "action":
-				isOpen := slices.Contains(parseOpenStates(v), true)
-				d.isOpen, hasMove, pending = [3]bool{isOpen, isOpen, isOpen}, true, nil
+				isOpen := requestsOpen(&v)
+				d.isOpen, hasMove, pending, ignored = [3]bool{isOpen, isOpen, isOpen}, true, nil, nil
 			}
 		}
 		if hasMove && edit[0].Command >= object.Command { // An earlier one is what `like` has copied.
@@ -92,4 +106,20 @@ func (c *circuit) insertDeviceMoves(object *dss.Object) {
 		}
 	}
 	applyPending(math.MaxInt)
+	if ignored != nil && requestsOpen(ignored) != d.isOpen[0] && c.isEnabled(object) && !c.isReplay() {
+		ignored.reportProblem("is %.80q, which OpenDSS ignores under lock=yes or controlmode=off; "+
+			"set state before lock", ignored.Value)
+	}
+	return delayedMoves
+}
+
+// findControlledSolve returns the first Solve from command on that has controls on, and whether there is one.
+// The end of the script counts as a Solve at math.MaxInt.
+func (c *circuit) findControlledSolve(command int) (solve controlTime, isFound bool) {
+	if index, _ := slices.BinarySearch(c.controlledSolves, command); index < len(c.controlledSolves) {
+		solve.Command = c.controlledSolves[index]
+		return solve, true
+	}
+	solve.Command = math.MaxInt
+	return solve, !c.areControlsOff
 }

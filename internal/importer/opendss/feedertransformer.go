@@ -128,8 +128,9 @@ func (e *emitter) mergeTransformer(u *bundle, parallel []*branch) {
 		}
 		for _, member := range parallel {
 			m := member.transformer
+			tapVolts := m.getRatedVolts(1) * m.windings[1].tap
 			e.addAdmittance(member.terminals[1].bus, member.getCoilNodes(1, unit),
-				complex(m.noLoadLoss, -m.magnetizing)*complex(m.getUnitVA()/100/math.Pow(m.getRatedVolts(1), 2), 0))
+				complex(m.noLoadLoss, -m.magnetizing)*complex(m.getUnitVA()/100/(tapVolts*tapVolts), 0))
 		}
 	}
 	ratingA := 1000 * ratingKVA / float64(t.phaseCount) / t.getRatedVolts(to)

@@ -16,6 +16,9 @@ type inverter struct {
 	// hasFixedKVAR is set if `kvar` follows the last `pf`.
 	hasFixedKVAR bool
 	isOff        bool
+	// output is the power after the last edit, and warning says how that contradicts a setting, if it does.
+	output  complex128
+	warning string
 }
 
 // newInverter adds the common defaults to numbers.
@@ -80,27 +83,51 @@ func (i *inverter) limitKVAR(kw, scale float64) (requested, limited float64) {
 }
 
 // computeOutput returns the power at kw, within the limits. ratedKW is the base of %pminnovars and %pminkvarmax.
+// It sets i.warning if the power contradicts a setting.
 func (i *inverter) computeOutput(kw, ratedKW float64) complex128 {
-	n, scale := i.numbers, 1.0
-	if percent := 100 * math.Abs(kw) / ratedKW; percent < n["%pminnovars"] {
+	n, scale, percent := i.numbers, 1.0, 100*math.Abs(kw)/ratedKW
+	if percent < n["%pminnovars"] {
 		scale = 0
 	} else if percent < n["%pminkvarmax"] {
 		scale = percent / n["%pminkvarmax"]
 	}
 	requested, kvar := i.limitKVAR(kw, scale)
+	limited, priorityKW := kvar, kw
+	switch {
+	case !i.hasFixedKVAR && scale == 1 && kvar == requested && math.Abs(kvar) > min(n["kvarmax"], n["kvarmaxabs"]):
+		kvar = math.Copysign(max(n["kvarmax"], n["kvarmaxabs"]), kvar)
+	case i.hasFixedKVAR && i.isOff && !i.flags["varfollowinverter"] && n["%pminnovars"] <= 0 && n["%pminkvarmax"] > 0:
+		kvar = imag(i.output)
+	}
+	if i.warning = ""; kvar != limited && i.hasFixedKVAR {
+		i.warning = "an inverter with a %pminkvarmax keeps its earlier kvar once it is off"
+	} else if kvar != limited {
+		i.warning = "an inverter whose pf needs more kvar than the lower of kvarmax and kvarmaxabs runs at the higher"
+	}
 	if i.flags["pfpriority"] && scale == 1 && kvar != requested {
-		kw *= kvar / requested
+		if kw *= kvar / requested; i.hasFixedKVAR && math.Abs(kvar) != n["kvarmax"] {
+			priorityKW = kw
+		}
 	}
 	switch kva := n["kva"]; {
 	case math.Hypot(kw, kvar) <= kva:
 	case i.flags["pfpriority"]:
-		return complex(kw, kvar) * complex(kva/math.Hypot(kw, kvar), 0)
+		return complex(priorityKW, requested) * complex(kva/math.Hypot(priorityKW, requested), 0)
 	case i.flags["wattpriority"]:
 		kw, kvar = fitWithin(kva, kw, kvar)
 	default:
 		kvar, kw = fitWithin(kva, kvar, kw)
 	}
 	return complex(kw, kvar)
+}
+
+// addInverter adds the shunt that gives i.output.
+func (c *circuit) addInverter(object *dss.Object, i *inverter) {
+	if i.warning != "" {
+		c.addNote("warning: as in OpenDSS, "+i.warning, object.String())
+	}
+	c.addShunt(object, i.connection).power = -i.output
+	c.noteVoltageDependence(object, i.numbers["model"])
 }
 
 // fitWithin limits two components to a magnitude of kva. The first has priority.
@@ -113,6 +140,7 @@ func (c *circuit) readPVSystem(object *dss.Object) {
 	n := map[string]float64{"irradiance": 1, "pmpp": 500, "%pmpp": 100, "temperature": 25}
 	i, panelKW := newInverter(500, 20, n), 500.0
 	var derating curve
+	i.output = complex(panelKW, 0)
 	for _, edit := range c.listEdits(object) {
 		for _, v := range edit {
 			if i.applyValue(v); v.Name == "p-tcurve" {
@@ -121,17 +149,17 @@ func (c *circuit) readPVSystem(object *dss.Object) {
 		}
 		panelKW = n["pmpp"] * n["irradiance"] * derating.interpolateAt(n["temperature"])
 		i.updateState(panelKW, func(kw float64) float64 { return kw })
+		kw := min(panelKW*i.efficiency.interpolateAt(panelKW/n["kva"]), n["pmpp"]*n["%pmpp"]/100)
+		if i.isOff {
+			kw = 0
+		}
+		i.output = i.computeOutput(kw, n["pmpp"])
 	}
 	if percent := 100 * panelKW / n["kva"]; percent >= n["%cutin"] && percent < n["%cutout"] {
 		c.reportObject(object, "its power of %.3g%% of kva is above %%cutin and below %%cutout, so it is neither "+
 			"on nor off; lower %%cutout", percent)
 	}
-	kw := min(panelKW*i.efficiency.interpolateAt(panelKW/n["kva"]), n["pmpp"]*n["%pmpp"]/100)
-	if i.isOff {
-		kw = 0
-	}
-	c.addShunt(object, i.connection).power = -i.computeOutput(kw, n["pmpp"])
-	c.noteVoltageDependence(object, n["model"])
+	c.addInverter(object, i)
 }
 
 type storageState uint8
@@ -240,13 +268,16 @@ func (c *circuit) readStorage(object *dss.Object) {
 		}
 	}
 	kw := s.settleState()
-	power := s.computeOutput(kw, n["kwrated"])
 	if s.state == storageIdling { // The idling loss has priority.
 		_, kvar := s.limitKVAR(kw, 1)
-		power = complex(fitWithin(n["kva"], kw, kvar))
-	} else if isFollowing {
+		s.output = complex(fitWithin(n["kva"], kw, kvar))
+		s.settleState()
+		if _, nextKVAR := s.limitKVAR(kw, 1); nextKVAR != kvar {
+			c.reportObject(object, "its idling loss is above %%cutin and below %%cutout, so it is neither on nor off, "+
+				"and varfollowinverter=yes; lower %%cutout")
+		}
+	} else if s.output = s.computeOutput(kw, n["kwrated"]); isFollowing {
 		mode.reportProblem("is follow, which is supported only for storage that is idling")
 	}
-	c.addShunt(object, s.connection).power = -power
-	c.noteVoltageDependence(object, n["model"])
+	c.addInverter(object, s.inverter)
 }

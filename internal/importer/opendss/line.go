@@ -180,8 +180,8 @@ func (c *circuit) readLine(object *dss.Object) {
 		sequenceCommand, hasCapacitance = math.MaxInt, true
 	}
 	for _, v := range c.listValues(object) {
-		index, _ := slices.BinarySearch(c.solves, sequenceCommand)
-		if index < len(c.solves) && c.solves[index] < v.Command {
+		index, _ := slices.BinarySearch(c.script.MatrixBuilds, sequenceCommand)
+		if index < len(c.script.MatrixBuilds) && c.script.MatrixBuilds[index] < v.Command {
 			deriveMatrices()
 		}
 		previous := k

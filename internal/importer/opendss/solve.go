@@ -207,6 +207,7 @@ func (c *circuit) holdSetpoints(admittances sparse.Factorization) bool {
 }
 
 // solveControls solves the circuit until no control acts. Of the controls that want to, those with the least delay do.
+// A replay ends with the round in which a switch of stopTime.delayS would move.
 func (c *circuit) solveControls() {
 	const maxRoundCount = 100
 	for round := 0; ; round++ {
@@ -231,9 +232,12 @@ func (c *circuit) solveControls() {
 		}
 		first := slices.MinFunc(actions, func(a, b action) int { return cmp.Compare(a.delayS, b.delayS) })
 		for _, a := range actions {
-			if a.delayS == first.delayS {
+			if a.delayS == first.delayS && a.delayS <= c.stopTime.delayS {
 				a.apply()
 			}
+		}
+		if first.delayS >= c.stopTime.delayS {
+			return
 		}
 	}
 }

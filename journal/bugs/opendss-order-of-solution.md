@@ -1,0 +1,34 @@
+# The OpenDSS import differed from the engine in the order of controls and edits
+
+Found by `tools/compare_opendss.py` against DSS C-API 0.14.5: 13 of 2,000 scripts differed with no note, by up to 0.014 pu. The tool also skipped 32 scripts that had a note on a switch or a tap. It now compares those, and draws a `SwtControl`'s `lock` and more delays.
+Each round of fixes was followed by new scripts, whose failures were shrunk by line and explained from the engine's source.
+
+| cause in the engine | the import now |
+| --- | --- |
+| A `SwtControl` acts after its `delay`, 120 s by default, so regulators and capacitors first settle on the earlier topology. | Replays the circuit up to that delay, as it does an earlier `Solve`. |
+| A capacitor step that waits for its delay is not cancelled when a faster control removes its cause. | Follows it. |
+| A regulator with no supply runs to its highest tap. | Follows it in a replay. |
+| A locked `SwtControl`, or one with controls off, does not move. | Follows that for `normal`. It refuses an `action` or a `state`: the script and the engine then disagree on a switch, and neither position is the safe one. |
+| With `pf`, exceeding either of `kvarmax` and `kvarmaxabs` sets the kvar to the limit of its own sign, which can be higher. An inverter that is off keeps its last `kvar` under `%pminkvarmax`. | Follows both, with a warning. |
+| `pfpriority` at the kVA limit keeps the requested ratio, not the limited one. | Follows it. |
+| An idle storage between `%cutin` and `%cutout` toggles in each iteration. | Refuses it if the kvar follows the inverter. |
+| Some edits keep the admittance that `Solve` or `CalcVoltageBases` cached. | Refuses them. Following the engine would drop a length that the author corrected. |
+| The core's admittance is referred to the tap. | Does so in the network too. It was too large by the square of the tap. |
+
+**Cost.** One more solution for each delay of a `SwtControl` that moves, within the limit of eight replays. The scripts that are now refused imported before.
+
+**Tests.** Nine new cases of `TestOpenDSSAgreesWithItsEngine`, seven of `TestOpenDSSRefusesWhatItDoesNotApply` and one of `TestOpenDSSNotesWhatMaySurprise` fail without the fix.
+
+## Published feeders
+
+The networks of the feeders below are byte for byte the same before and after the fixes of the table, but for the last row, which came later. They are from `dss-extensions/electricdss-tst`. The engine ran each master file, and then solved again at constant power.
+
+| feeder | largest voltage error |
+| --- | --- |
+| IEEE 13, 37, 123, 8500 and European LV; EPRI K1, M1, ckt5 and ckt7; Civanlar | 0.0001 pu |
+| EPRI J1 with PV | 0.0051 pu. Its own `Solve` sets the taps with voltage-dependent loads, which is the probable cause. It was not traced. |
+| IEEE 34 and 9500 | Not compared: the engine did not converge at constant power. |
+| EPRI ckt24 | Refused by name, for its loops. |
+
+**The lead on the 9500-node feeder** was that the engine gives 0.90 to 0.92 pu after plans that close a tie, through a reversible regulator. It is refuted for this export, which has none.
+With generation off, the engine's lowest voltage is 0.896 pu in the normal state, and the import warns of 0.891 pu. After 15 plans with ties it is 0.895 to 0.906 pu, each time at a node that has 0.896 or 0.897 pu in the normal state.
