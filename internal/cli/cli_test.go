@@ -31,3 +31,12 @@ func TestIntegersAreDecimal(t *testing.T) {
 		t.Errorf("a hexadecimal seed gives status %d, expected %d and a message on decimals", status, exitBadInput)
 	}
 }
+
+func TestDiscardOfMeasuredLoadNeedsForecastSteps(t *testing.T) {
+	var text strings.Builder
+	arguments := []string{"forecast", "--discard-measured", "--profile", filepath.Join(t.TempDir(), "absent.json")}
+	status := Run(t.Context(), arguments, &Console{Out: &text, Err: &text})
+	if status != exitBadInput || !strings.Contains(text.String(), "--discard-measured needs the steps") {
+		t.Errorf("the status is %d, expected %d and a request for steps: %s", status, exitBadInput, &text)
+	}
+}

@@ -72,10 +72,13 @@ func (c *closingCommand) Run(ctx context.Context, console *Console) error {
 type forecastCommand struct {
 	writeFlags
 	Steps           []string `arg:"" optional:"" name:"time=scale" help:"Each step's time from now and load scale, such as 0s=0.8 90m=1.1. Without any, the forecast is shown."`
-	DiscardMeasured bool     `help:"Discard the measured load of segments that have been dead for 5 minutes, such as a spike that has passed."`
+	DiscardMeasured bool     `help:"Discard the measured load of segments that have been dead for 5 minutes, such as a spike that has passed. It needs steps."`
 }
 
 func (c *forecastCommand) Run(ctx context.Context, console *Console) error {
+	if len(c.Steps) == 0 && c.DiscardMeasured {
+		return usageError("--discard-measured needs the steps of a forecast, such as 0s=1, which replace the one in force")
+	}
 	if len(c.Steps) == 0 {
 		return runQuery(ctx, console, &c.remoteFlags, &fenmarkv1.GetSettingsRequest{}, printForecast)
 	}

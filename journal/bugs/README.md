@@ -18,6 +18,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [advice-ignores-lost-source](advice-ignores-lost-source.md) | Load behind a pickup was not blamed on its lost source |
 | [advice-lets-automation-close-fuse](advice-lets-automation-close-fuse.md) | The advice offered to let automation close a fuse |
 | [advised-closes-exceed-allowance](advised-closes-exceed-allowance.md) | Two advised closes by hand exceeded the utility's allowance together |
+| [advised-discard-measured-does-nothing](advised-discard-measured-does-nothing.md) | The advised `forecast --discard-measured` did nothing, and exited 0 |
 | [advised-hand-close-assumes-line-test](advised-hand-close-assumes-line-test.md) | The check of a close by hand relied on a line test |
 | [advised-open-refused-by-proposed-plan](advised-open-refused-by-proposed-plan.md) | The advised open was refused, since a proposed plan held it |
 | [advised-repair-omits-finding](advised-repair-omits-finding.md) | The advised repair report left the zone dead |

@@ -67,7 +67,8 @@ func (a *Advisor) ExplainSegment(segment grid.SegmentIndex) Reason {
 }
 
 const limitAdvice = "Repair the fault, or lower the forecast if the measured load has fallen and will stay below it. " +
-	"After a load spike, `fenmark forecast --discard-measured` drops the measurements of segments dead for 5 minutes."
+	"After a load spike, set the forecast again with `fenmark forecast --discard-measured TIME=SCALE...`, " +
+	"which drops the measurements of segments dead for 5 minutes."
 
 // leaderAdvice holds the next action for the causes that only the leader knows.
 var leaderAdvice = map[string]string{
