@@ -364,7 +364,7 @@ func (x *WriteOptions) GetCheckedLogTimeMs() uint64 {
 	return 0
 }
 
-// WriteResponse is returned once a majority has logged the write.
+// WriteResponse is returned once the write is secured against the loss of any minority of the disks.
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the log entry; 0 for a dry run.

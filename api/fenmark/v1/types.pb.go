@@ -70,8 +70,8 @@ func (Position) EnumDescriptor() ([]byte, []int) {
 	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{0}
 }
 
-// Mode limits automatic switching. Of a feeder's, its substation's and the
-// system's mode, the most restrictive (the highest number) applies.
+// Mode limits automatic switching. A feeder's, its substation's and the
+// system's mode must each allow a move.
 type Mode int32
 
 const (
@@ -1854,7 +1854,7 @@ type ReplicaHealth struct {
 	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The name of its site, or "".
 	Site string `protobuf:"bytes,7,opt,name=site,proto3" json:"site,omitempty"`
-	// It votes and stores the log, but never leads, and answers no query.
+	// It votes and stores the log, and answers no query. If it wins an election, it hands over at its first commit.
 	VotesOnly bool `protobuf:"varint,8,opt,name=votes_only,json=votesOnly,proto3" json:"votes_only,omitempty"`
 	// It has been removed from the group, so replica_count omits it.
 	Removed bool `protobuf:"varint,9,opt,name=removed,proto3" json:"removed,omitempty"`
