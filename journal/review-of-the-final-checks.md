@@ -1,7 +1,9 @@
 # Review of the checkers after `d5d803f5`
 
 A reviewer (a model) that wrote none of these commits read each one that changes a checker, the plant, a draw, an existing case or what an existing test asserts.
-A verdict rests on reading alone unless its row names a run. Another model read and accepted the reviewer's own changes up to `f702291b`, and `e31e1ed0`. Of those, only `406d8704` relaxes a safety check, and `e31e1ed0` widens it. The reviewer accepted `8203409c` as equally strict.
+A verdict rests on reading alone unless its row names a run. Another model read the reviewer's own changes up to `f702291b`, and `e31e1ed0`. Of those, only `406d8704` relaxes a safety check, and `e31e1ed0` widens it. The reviewer accepted `8203409c` as equally strict.
+
+A [second reading](#the-second-reading) of those changes found gaps.
 
 ## Verdicts
 
@@ -36,6 +38,15 @@ A verdict rests on reading alone unless its row names a run. Another model read 
 | `6140473b`, `1191b0d6` | Accepted | Each rewrites an expected failure for its fix. The first now supplies the log entry that the leader writes. |
 
 No case that passed at `d5d803f5` has gained a marker, and none of that commit's cases was edited.
+
+## The second reading
+
+| commit | gap | outcome |
+| --- | --- | --- |
+| `e31e1ed0` | A requested probe crossed any open that was unreported at the request, the leader's own included. It did not cross a tripped tie with no controller that was marked closed. | Both are corrected in `3b6cceb2`, with doctored traces. |
+| `ddd6585c` | A request from any earlier time excused the hold of a lockout by hand. | Corrected in `a71a62d8`. |
+| `f702291b` | It may raise a false alarm after a lost disk or majority. | Kept, since it errs on the strict side. |
+| `3cf562eb` | A release anywhere on a feeder may attest each open mark on it. | Open. |
 
 ## Exemptions that followed a failing run
 
