@@ -77,7 +77,7 @@ A second build lacked eight exemptions. It played their own cases, and 700 seeds
 | `TestOnlyASecondGatewayRestoresAFaultWhileTheFirstIsDown` | Its run ended 3.9 s after the fault, which one burst of loss can exceed. Promise 6 allows 30 s. | Unchanged |
 | `TestModelChangeTakesEffectOncePerIdempotencyKey` | Unknown, since the error was not recorded. It retries only `unavailable`, and prints any other. | Unchanged |
 | The tests of orders and of console repairs | One asked a follower whether the leader was ready. The other awaited a plan for an open that a grant may make. | Unchanged |
-| `new-cabinet-ends-silence-and-restriction` | Two closes are sent into a dead downlink, and the cabinets are then replaced. The leader probably counts their line tests as unanswered; that is not traced. | Seed 17 of `ideal` strands four segments. The 40 seeds of `reference` pass. |
+| `new-cabinet-ends-silence-and-restriction` | Two closes are sent into a dead downlink, and the cabinets are then replaced. Seed 17 of `ideal` stranded four segments, which was not traced. | At `7ab32058`, it passes 40 seeds under both conditions. |
 
 ## Seeds that these sweeps left
 
