@@ -7,6 +7,7 @@ Each round of fixes was followed by new scripts, whose failures were shrunk by l
 | --- | --- |
 | A `SwtControl` acts after its `delay`, 120 s by default, so regulators and capacitors first settle on the earlier topology. | Replays the circuit up to that delay, as it does an earlier `Solve`. |
 | A capacitor step that waits for its delay is not cancelled when a faster control removes its cause. | Follows it. |
+| `vmin` overrides only a bank that a control has switched off. A control also closes a bank after its `Open`. | Follows the first, and refuses the second. |
 | A regulator with no supply runs to its highest tap. | Follows it in a replay. |
 | A locked `SwtControl`, or one with controls off, does not move. | Follows that for `normal`. It refuses an `action` or a `state`: the script and the engine then disagree on a switch, and neither position is the safe one. |
 | With `pf`, exceeding either of `kvarmax` and `kvarmaxabs` sets the kvar to the limit of its own sign, which can be higher. An inverter that is off keeps its last `kvar` under `%pminkvarmax`. | Follows both, with a warning. |
@@ -17,11 +18,14 @@ Each round of fixes was followed by new scripts, whose failures were shrunk by l
 
 **Cost.** One more solution for each delay of a `SwtControl` that moves, within the limit of eight replays. The scripts that are now refused imported before.
 
-**Tests.** Nine new cases of `TestOpenDSSAgreesWithItsEngine`, seven of `TestOpenDSSRefusesWhatItDoesNotApply` and one of `TestOpenDSSNotesWhatMaySurprise` fail without the fix.
+**Tests.** Ten new cases of `TestOpenDSSAgreesWithItsEngine`, eight of `TestOpenDSSRefusesWhatItDoesNotApply` and one of `TestOpenDSSNotesWhatMaySurprise` fail without the fix.
+
+**Result.** One of the 2,000 scripts from seed 500001 still differed, by the rule for `vmin`. With that fixed, none of the 2,000 from seed 600001 differs: 1,926 match, 68 are refused by name, and the engine does not converge on 6.
+Most refusals are moves of a locked `SwtControl`, which the generator draws often. The generator draws no fuse and no line spacing, and few orders of commands, so other differences may remain.
 
 ## Published feeders
 
-The networks of the feeders below are byte for byte the same before and after the fixes of the table, but for the last row, which came later. They are from `dss-extensions/electricdss-tst`. The engine ran each master file, and then solved again at constant power.
+The networks of the feeders below were compared before the last three fixes, and were then byte for byte those of the earlier importer. The feeders are from `dss-extensions/electricdss-tst`. The engine ran each master file, and then solved again at constant power.
 
 | feeder | largest voltage error |
 | --- | --- |

@@ -193,7 +193,7 @@ type capacitorControl struct {
 // capacitorControlState is what a CapControl keeps from one round to the next.
 type capacitorControlState struct {
 	// isClosePending is set while a step waits for its delay. OpenDSS cancels that only for a voltage control,
-	// or if isSwitchedOff: the control has opened the last step.
+	// or if isSwitchedOff: the control has opened the last step. Only then does vmin apply.
 	isClosePending, isSwitchedOff bool
 }
 
@@ -226,6 +226,8 @@ func (c *circuit) readCapacitorControl(object *dss.Object) {
 	switch isMonitored := k.monitored != nil && k.terminal >= 0 && k.terminal < len(k.monitored.terminals); {
 	case capacitor == nil || !isMonitored && k.quantity != "time" && (element != capacitor || k.quantity != "volt"):
 		c.reportObject(object, "needs a defined capacitor, and a terminal of a line or a transformer as its element")
+	case k.capacitor == nil && c.isEnabled(capacitor) && !c.isReplay():
+		c.reportObject(object, "may close %v again after its Open command; disable the control too", capacitor)
 	case k.capacitor != nil:
 		if k.quantity == "time" {
 			k.monitored = nil
@@ -267,8 +269,10 @@ func (c *circuit) sampleCapacitor(k *capacitorControl) []action {
 		shouldClose = hour >= onHour && (hour < offHour || offHour <= onHour)
 		shouldOpen = !shouldClose && (hour >= offHour || offHour > onHour)
 	}
-	if k.hasVoltageOverride && k.quantity != "volt" && (secondaryVolts < n["vmin"] || secondaryVolts > n["vmax"]) {
-		shouldClose, shouldOpen = secondaryVolts < n["vmin"], secondaryVolts > n["vmax"]
+	state := c.capacitorStates[k.Name]
+	isLow, isHigh := state.isSwitchedOff && secondaryVolts < n["vmin"], secondaryVolts > n["vmax"]
+	if k.hasVoltageOverride && k.quantity != "volt" && (isLow || isHigh) {
+		shouldClose, shouldOpen = isLow, isHigh
 	}
 	// A control moves one step at a time, and opens the last one that is closed.
 	next := len(s.steps)
@@ -282,7 +286,6 @@ func (c *circuit) sampleCapacitor(k *capacitorControl) []action {
 			c.capacitorStates[k.Name] = capacitorControlState{isSwitchedOff: !slices.Contains(s.steps, true)}
 		}}}
 	}
-	state := c.capacitorStates[k.Name]
 	if next > 0 && shouldOpen {
 		return moveStep(next-1, n["delayoff"])
 	} else if next < len(s.steps) && (shouldClose || state.isClosePending) {
