@@ -64,6 +64,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [brief-supply-keeps-switch-held](brief-supply-keeps-switch-held.md) | A brief supply ended the hold of a segment, but not of its switch |
 | [buffered-grpc-answer-loses-trailers](buffered-grpc-answer-loses-trailers.md) | A buffered gRPC answer lost its status |
 | [bus-filter-omits-possible-trip](bus-filter-omits-possible-trip.md) | The outages of one bus omitted a possible trip |
+| [bus-tie-load-is-not-counted](bus-tie-load-is-not-counted.md) | A pickup overloaded a source that supplied another source's bus |
 | [busy-leader-sends-no-notice](busy-leader-sends-no-notice.md) | A busy leader sent no notice |
 | [bypass-takes-removed-controller-record](bypass-takes-removed-controller-record.md) | A bypass took the record of a removed controller |
 | [cabinet-flags-read-octal](cabinet-flags-read-octal.md) | Two flags of the cabinet programs read a leading zero as octal |

@@ -84,7 +84,8 @@ func (v admissionView) isProbe(sw grid.SwitchIndex, segments []grid.SegmentIndex
 		!slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool { return v.Draft.Segment(segment).Probed })
 }
 
-// CheckSupply refuses a lost source and a tag. Only an operator's own close, whose effects warn of it, may pass a tag.
+// CheckSupply refuses a lost source, a source with an unknown load, and a tag.
+// Only an operator's own close, whose effects warn of it, may pass a tag.
 func (v admissionView) CheckSupply(segments []grid.SegmentIndex) error {
 	if bus := segments[len(segments)-1]; v.Draft.IsLostSourceSegment(bus) {
 		return fmt.Errorf("its source %s is lost", v.Model.Sources[v.Model.Segments[bus].Source].ID)
@@ -92,7 +93,7 @@ func (v admissionView) CheckSupply(segments []grid.SegmentIndex) error {
 	if index := slices.IndexFunc(segments, v.Draft.IsSegmentTagged); index >= 0 && v.authority != ByOperator {
 		return fmt.Errorf("its supply passes through segment %s, which carries a tag", v.Model.SegmentID(segments[index]))
 	}
-	return nil
+	return v.term.CheckSourceLoad(segments[len(segments)-1])
 }
 
 func (v admissionView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {

@@ -16,6 +16,7 @@ type termServices interface {
 	AwaitsOperatorOpen(segment grid.SegmentIndex) bool
 	BoundLossTime(e *estimate.Estimate, segment grid.SegmentIndex) time.Duration
 	BoundNextSupply(segment grid.SegmentIndex) time.Duration
+	CheckSourceLoad(segment grid.SegmentIndex) error
 	FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex
 	FindDeadComponent(segment grid.SegmentIndex) []grid.SegmentIndex
 	FindInterrupted(sw grid.SwitchIndex) []grid.SegmentIndex

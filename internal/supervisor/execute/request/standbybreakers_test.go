@@ -1,14 +1,12 @@
 package request_test
 
 import (
-	"errors"
 	"testing"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
-	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 // addStandbyFeeder replaces both ties by the feeder x, whose normally open breaker x-cb joins the source b to bus.
@@ -53,24 +51,4 @@ func TestClosedBusTieIsNoReturnOfALostSource(t *testing.T) {
 			leadertest.ExpectEqual(t, "whether the source is lost", f.GetTerm().Draft.IsSourceLost(source), true)
 		})
 	}
-}
-
-// Source b carries 1,000 kW of its own and 1,000 kW through the bus tie, so the 1,000 kW of a4 exceed its rating.
-func TestRatingOfASourceCountsTheLoadThroughABusTie(t *testing.T) {
-	f := leadertest.StartFixture(t, addStandbyFeeder("c0"), func(network *grid.Network) {
-		network.Sources[1].RatingKVA = 2700
-		network.Switches = append(network.Switches, grid.SwitchRecord{ID: "ab", From: "a4", To: "b1", NormallyOpen: true})
-	})
-	f.SetFeederMode("c", fenmarkv1.Mode_MODE_DISABLED)
-	f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"c"}})
-	f.AdvanceTime(leadertest.SettleTime)
-	f.MoveByHand("x-cb", scenario.PositionClosed)
-	f.AdvanceTime(leadertest.SettleTime)
-	f.PlayFault("a3")
-	knownbug.ExpectFailure(t, "bus-tie-load-is-not-counted", func() error {
-		if f.CountMovesOf("ab") > 0 {
-			return errors.New("ab has closed, expected a refusal for the rating of source b")
-		}
-		return nil
-	})
 }

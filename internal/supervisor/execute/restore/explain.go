@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -145,13 +146,14 @@ func (r *Restorer) FindExplanation(segment grid.SegmentIndex, validAt time.Durat
 }
 
 // findRefusal describes a close into the dead section of segment that admission
-// has just refused, or would for the lack of a reclose block. Otherwise it returns nil.
+// has just refused, or would for the lack of a reclose block or for the unknown load of a source.
+// Otherwise it returns nil.
 func (v *planView) findRefusal(segment grid.SegmentIndex) error {
 	for _, member := range v.FindDeadComponent(segment) {
 		for _, sw := range v.Model.Segments[member].Switches {
 			refusal := v.releaser.ExplainRefusal(sw)
 			if refusal == nil && !v.Draft.IsClosed(sw) && v.CanEnergize(segment) && v.isAvailable(sw) {
-				refusal = v.checkBlocks(sw)
+				refusal = cmp.Or(v.checkBlocks(sw), v.CheckSupplyLoad(v.Draft.IsClosed, sw))
 			}
 			if refusal != nil {
 				return fmt.Errorf("the close of %s was not admitted: %w", v.Model.Switches[sw].ID, refusal)

@@ -337,7 +337,7 @@ func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	return (v.isAvailable(sw) || v.isOpening(sw)) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.Draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || !v.touchesAdvisoryFeeder(sw)) && !slices.Contains(v.refused, sw) && (!v.avoidsTies || v.releaser.IsNormalClose(sw)) &&
 		(!v.keepsCloses || v.Draft.IsReserved(sw)) && !v.HasTaggedSupply(v.IsClosed, sw) && v.checkBlocks(sw) == nil &&
-		!v.HasLostSupply(v.IsClosed, sw) &&
+		!v.HasLostSupply(v.IsClosed, sw) && v.CheckSupplyLoad(v.IsClosed, sw) == nil &&
 		!slices.ContainsFunc(v.listSupplyModes(sw), func(mode state.Mode) bool {
 			return mode == state.Disabled || mode == state.Advisory && !v.allowsApproval
 		})

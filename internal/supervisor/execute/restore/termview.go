@@ -12,6 +12,7 @@ import (
 type termServices interface {
 	AdoptLoadView(v *term.LoadView)
 	BoundLossTime(e *estimate.Estimate, segment grid.SegmentIndex) time.Duration
+	CheckSupplyLoad(isClosed func(grid.SwitchIndex) bool, sw grid.SwitchIndex) error
 	CountFailedShots(sw grid.SwitchIndex) (shotCount int, deadSince time.Duration)
 	FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex
 	FindColdLoadEnd(segments []grid.SegmentIndex) time.Duration

@@ -1,0 +1,18 @@
+# A pickup overloaded a source that supplied another source's bus
+
+A tester (a model) found the bus tie on real processes, with the other [standby breakers](standby-breakers.md). Its fixer (a model) found the backfeed by reading the code.
+
+**How it showed.** Source `b`, rated 2,700 kVA, carried 1,000 kW of its own and 1,000 kW through a closed breaker to the bus of the lost source `c`. Automation added 1,000 kW.
+The same happened if a feeder of `b` backfed that bus through its closed breaker, and the pickup was on another feeder of `b`.
+
+**Cause.** Every load flow ends at the bus of another source. It records a loop there, which refuses only a close on the feeder that forms it.
+
+**Fix.** Admission refuses, and plans avoid, each close that draws on such a source (`Term.CheckSourceLoad`). The cause is `close_refused`, and its text names the switch to open.
+A bus tie counts if it may be closed, by a command, an order or an unproved open mark. It binds both sources, since no reading shows the loss of one whose bus the other supplies.
+A backfeed counts only if the feeders of the source share a rating, an impedance or an allowance.
+
+**Not chosen.** Extending the load flow through the second bus would keep pickups available. The planner's sums by feeder, the measurements, the allowances and the normal-state exception all assume one source for each bus.
+
+**Cost.** No close draws on either source while a bus tie may be closed, an operator's included, even if the limits would allow it. Load is picked up at the first review after the open, within about 16 s.
+
+**Tests.** `TestNoCloseDrawsOnASourceWithAClosedBusTie`, `TestPickupAvoidsBothSourcesOfAClosedBusTie`, `TestOpenMarkOfABusTieNeedsAnOrder` and `TestNoCloseDrawsOnASourceThatBackfeedsALostBus`. Each fails without the fix.
