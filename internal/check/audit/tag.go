@@ -96,13 +96,12 @@ func (r *replay) listNeighbours(segment grid.SegmentIndex) (switches []grid.Swit
 	return slices.Compact(switches)
 }
 
-// listSwitchesBeyondTies returns the neighbours of both sides of each open switch among those of g. For a
-// do-not-energize tag, only a switch with no controller counts, and only if the tag has supply.
+// listSwitchesBeyondTies returns the neighbours of both sides of each open switch among those of g. A
+// do-not-energize tag has them only if it has supply.
 func (r *replay) listSwitchesBeyondTies(g *tag) (switches []grid.SwitchIndex) {
 	for _, index := range g.neighbours {
 		device := &r.model.Switches[index]
-		if !r.hasReclosing || r.switches[index].closed ||
-			!g.isLiveLine && (device.Remote || !r.segments[g.segment].live) {
+		if !r.hasReclosing || r.switches[index].closed || !g.isLiveLine && !r.segments[g.segment].live {
 			continue
 		}
 		for _, side := range device.Segments {
