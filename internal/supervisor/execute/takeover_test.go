@@ -67,8 +67,8 @@ func TestTakeoverCancelsTheCommandsInItsLog(t *testing.T) {
 }
 
 func TestTakeoverBlocksReclosingOnlyBehindATieThatStaysUnverified(t *testing.T) {
-	for hiddenTie, expected := range map[string]string{"": "a-cb", "ac": "a-cb c-cb"} {
-		f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "b-cb", "c-cb"))
+	for hiddenTie, expected := range map[string]string{"": "a-cb b-cb", "ab": "a-cb b-cb c-cb"} {
+		f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.AddReclosing("a-cb", "b-cb", "c-cb"))
 		f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a2"})
 		takeOver(f, hiddenTie).RunBothClusters(leadertest.SettleTime)
 		f.ExpectBlocked(expected)

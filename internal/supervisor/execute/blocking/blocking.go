@@ -24,8 +24,8 @@ type Blocker struct {
 	// switchesByHolder indexes the records' holder ids.
 	switchesByHolder map[uint64][]grid.SwitchIndex
 	dueSwitches      term.Timers[grid.SwitchIndex]
-	// liveLineTags holds the ids of those tags.
-	liveLineTags map[uint64]bool
+	// tagsWithTies holds the ids of the tags whose blocks may reach beyond a tie with a controller.
+	tagsWithTies map[uint64]bool
 	// batteryTimers holds the switches for which followBattery is due.
 	batteryTimers term.Timers[grid.SwitchIndex]
 	// refusals holds the switches that have refused their last command, until the next attempt.
@@ -37,7 +37,7 @@ type Blocker struct {
 // New returns the Blocker of a term.
 func New(t *term.Term) *Blocker {
 	return &Blocker{termView: newTermView(t), switchesByHolder: map[uint64][]grid.SwitchIndex{},
-		moveBlocks: map[uint64][]moveBlock{}, liveLineTags: map[uint64]bool{}}
+		moveBlocks: map[uint64][]moveBlock{}, tagsWithTies: map[uint64]bool{}}
 }
 
 // Resume takes over the blocks of earlier terms, and of an earlier model.
@@ -100,10 +100,12 @@ func (b *Blocker) RequireBlocks(tag *statepb.Tag, closing grid.SwitchIndex) (are
 	if tag.Bus == grid.None || !b.HasReclosing() {
 		return true
 	}
-	if tag.LiveLine {
-		b.liveLineTags[tag.Id] = true
-	}
 	reach := b.findTagReach(tag, closing)
+	if tag.LiveLine || reach.isSupplied {
+		b.tagsWithTies[tag.Id] = true
+	} else {
+		delete(b.tagsWithTies, tag.Id)
+	}
 	if !reach.isPartial && closing == grid.None {
 		for _, sw := range b.listNeedlessBlocks(tag, reach) {
 			b.removeHolder(sw, tag.Id)
@@ -140,7 +142,7 @@ func (b *Blocker) ReleaseBlocks(id uint64) {
 		b.removeHolder(sw, id)
 	}
 	delete(b.switchesByHolder, id)
-	delete(b.liveLineTags, id)
+	delete(b.tagsWithTies, id)
 }
 
 // addHolder has sw blocked for the tag or the plan with that id, and reports whether the block is confirmed.
@@ -208,7 +210,7 @@ func (b *Blocker) listAffectedTags(sw grid.SwitchIndex) (tags []*statepb.Tag) {
 	}
 	joined := b.Walker.WalkClosed(conducts, b.Model.Switches[sw].Segments[:]...).Segments
 	affected := joined
-	if len(b.liveLineTags) > 0 { // Their blocks reach one tie further.
+	if len(b.tagsWithTies) > 0 { // Their blocks reach one tie further.
 		starts := slices.Clone(joined)
 		for _, segment := range joined {
 			for _, other := range b.Model.Segments[segment].Switches {
@@ -219,7 +221,7 @@ func (b *Blocker) listAffectedTags(sw grid.SwitchIndex) (tags []*statepb.Tag) {
 	}
 	for index, segment := range affected {
 		for _, tag := range b.Draft.ListSegmentTags(segment) {
-			if index < len(joined) || tag.LiveLine {
+			if index < len(joined) || b.tagsWithTies[tag.Id] {
 				tags = append(tags, tag)
 			}
 		}

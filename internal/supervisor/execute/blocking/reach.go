@@ -22,8 +22,15 @@ type tagReach struct {
 	beyondTies []grid.SwitchIndex
 	// isSupplied is false if no source is joined to that zone outside the switching orders.
 	isSupplied bool
+	// members holds the segments that are joined to that zone, in ascending order.
+	members []grid.SegmentIndex
 	// isPartial means that a path ends at a switch which awaits its verification, or whose sequence may be unreported.
 	isPartial bool
+}
+
+func (r *tagReach) isMember(segment grid.SegmentIndex) bool {
+	_, isFound := slices.BinarySearch(r.members, segment)
+	return isFound
 }
 
 // findTagReach counts the switch closing as closed, unless it is grid.None.
@@ -50,20 +57,17 @@ func (b *Blocker) findTagReach(tag *statepb.Tag, closing grid.SwitchIndex) (reac
 		b.DueBlockPaths.Schedule(b.Model.Segments[segment].Switches[0], b.Now+unknownSupplyInterval)
 	}
 	slices.Sort(members)
-	isMember := func(side grid.SegmentIndex) bool {
-		_, isFound := slices.BinarySearch(members, side)
-		return isFound
-	}
-	isOtherDead := func(side grid.SegmentIndex) bool { return b.Draft.IsDead(side) && !isMember(side) }
+	reach.members = members
+	isOtherDead := func(side grid.SegmentIndex) bool { return b.Draft.IsDead(side) && !reach.isMember(side) }
 	listReclosers := func(includesRemoteTies bool) []grid.SwitchIndex {
 		return slices.DeleteFunc(b.Walker.ListPossibleSupplyPaths(func(sw grid.SwitchIndex) bool {
 			device := &b.Model.Switches[sw]
 			return isJoined(sw) || b.Draft.IsOrdered(sw) || (!device.Remote || includesRemoteTies) &&
-				(reach.isSupplied && slices.ContainsFunc(device.Segments[:], isMember) ||
+				(reach.isSupplied && slices.ContainsFunc(device.Segments[:], reach.isMember) ||
 					hasUnknownSupply && !slices.ContainsFunc(device.Segments[:], isOtherDead))
 		}, segment), func(sw grid.SwitchIndex) bool { return !b.Model.Switches[sw].HasReclosing() })
 	}
-	if reach.required = listReclosers(false); tag.LiveLine && reach.isSupplied {
+	if reach.required = listReclosers(false); reach.isSupplied {
 		isPartial := reach.isPartial
 		// An open switch locks out on a trip that follows its close by hand.
 		reach.beyondTies = slices.DeleteFunc(listReclosers(true), func(sw grid.SwitchIndex) bool {
@@ -76,7 +80,7 @@ func (b *Blocker) findTagReach(tag *statepb.Tag, closing grid.SwitchIndex) (reac
 
 // listNeedlessBlocks returns the switches whose blocks tag holds and no longer needs. While it has no supply, it keeps
 // them, so that a close by hand after a trip finds them in force. Only a do-not-energize tag, whose work begins then,
-// gives up those beyond an open tie.
+// gives up those beyond an open tie: all of them, or after a trip those whose tie no longer borders its members.
 func (b *Blocker) listNeedlessBlocks(tag *statepb.Tag, reach tagReach) []grid.SwitchIndex {
 	needless := slices.DeleteFunc(slices.Clone(b.switchesByHolder[tag.Id]), func(sw grid.SwitchIndex) bool {
 		return slices.Contains(reach.required, sw) || slices.Contains(reach.beyondTies, sw) ||
@@ -85,11 +89,19 @@ func (b *Blocker) listNeedlessBlocks(tag *statepb.Tag, reach tagReach) []grid.Sw
 	if reach.isSupplied || len(needless) == 0 {
 		return needless
 	}
+	keepsTies := tag.Confirmed && slices.ContainsFunc(reach.members, b.bordersTrippedSwitch)
 	former := b.Walker.ListPossibleSupplyPaths(func(sw grid.SwitchIndex) bool {
 		device := &b.Model.Switches[sw]
-		return !device.NormallyOpen || b.Draft.MayConduct(sw) || b.Draft.Switch(sw).Tripped
+		return !device.NormallyOpen || b.Draft.MayConduct(sw) || b.Draft.Switch(sw).Tripped ||
+			keepsTies && slices.ContainsFunc(device.Segments[:], reach.isMember)
 	}, b.Model.Buses[tag.Bus].Segment)
 	return slices.DeleteFunc(needless, func(sw grid.SwitchIndex) bool { return slices.Contains(former, sw) })
+}
+
+func (b *Blocker) bordersTrippedSwitch(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(b.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		return b.Draft.Switch(sw).Tripped && !b.Draft.IsClosed(sw)
+	})
 }
 
 // mayBorderUnreportedSequence reports a recloser of segment whose record may end before the last change of segment,

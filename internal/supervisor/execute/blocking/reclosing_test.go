@@ -117,9 +117,7 @@ func TestOperatorsOpenInADeadTimeLocksOutAndHolds(t *testing.T) {
 }
 
 func TestTagIsConfirmedOnlyWithReclosingBlockedUpstream(t *testing.T) {
-	for expected, request := range map[string]*fenmarkv1.PlaceTagRequest{
-		"a-cb a12 a23 b-cb": leadertest.BuildLiveLineTag("a2"), "a-cb a12": {Bus: "a2"},
-	} {
+	for _, request := range []*fenmarkv1.PlaceTagRequest{leadertest.BuildLiveLineTag("a2"), {Bus: "a2"}} {
 		f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "a12", "a23", "b-cb"))
 		restoreRadio := f.CutRadio("a-cb")
 		f.SendWrite(request, "")
@@ -129,7 +127,7 @@ func TestTagIsConfirmedOnlyWithReclosingBlockedUpstream(t *testing.T) {
 		leadertest.ExpectEqual(t, "the number of unblocked tags", len(describeSwitch(f, "a-cb").UnblockedTagIds), 1)
 		restoreRadio()
 		f.WaitUntil(func() bool { return f.GetTerm().Draft.Tag(tag.Id).Confirmed })
-		f.ExpectBlocked(expected)
+		f.ExpectBlocked("a-cb a12 a23 b-cb")
 		leadertest.ExpectEqual(t, "whether a12 shows its block", describeSwitch(f, "a12").ReclosingBlocked, true)
 		f.PlayFault("a4")
 		f.PlayFault("a2")
@@ -138,7 +136,8 @@ func TestTagIsConfirmedOnlyWithReclosingBlockedUpstream(t *testing.T) {
 }
 
 func TestBlockEndsWithItsLastTagAlsoAfterARestart(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "a23"))
+	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "a23"), leadertest.RemoveTieAC,
+		leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.From = "a1" }))
 	first, second := f.PlaceConfirmedTag(leadertest.BuildLiveLineTag("a4")),
 		f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a1"})
 	f.RestartReplica()
@@ -181,12 +180,13 @@ func TestOnlyAnOperatorEnergizesALiveLineTagAndTheBlocksMoveFirst(t *testing.T) 
 }
 
 func TestBlocksFollowACloseByHand(t *testing.T) {
-	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "b-cb"))
+	f := leadertest.StartFixture(t, leadertest.ChainFeeders, leadertest.AddReclosing("a-cb", "b-cb", "c-cb"))
 	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
-	f.MoveByHand("ab", "closed")
 	f.ExpectBlocked("a-cb b-cb")
-	f.MoveByHand("a34", "open")
-	f.ExpectBlocked("b-cb")
+	f.MoveByHand("ab", "closed")
+	f.ExpectBlocked("a-cb b-cb c-cb")
+	f.MoveByHand("ab", "open")
+	f.ExpectBlocked("a-cb b-cb")
 }
 
 func TestLiveLineTagNeverCallsItsSegmentDead(t *testing.T) {

@@ -42,7 +42,7 @@ func TestTagInASilentRegionHasBoundedWork(t *testing.T) {
 			blockCount++
 		}
 	}
-	leadertest.ExpectEqual(t, "the number of blocks", blockCount, 17)
+	leadertest.ExpectEqual(t, "the number of blocks", blockCount, 18)
 	leadertest.ExpectEqual(t, "whether the tag is confirmed", f.GetTerm().Draft.Tags()[0].Confirmed, false)
 
 	countVisits := func() int {

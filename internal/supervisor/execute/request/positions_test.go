@@ -30,13 +30,17 @@ func transferUnderOrder(f *leadertest.Fixture) (orderID uint64) {
 
 func TestTagBlocksTheReclosersOfEachSupplyThatAnOrderAllows(t *testing.T) {
 	f := startWithManualTransfer(t, leadertest.AddReclosing("a-cb", "b-cb", "c-cb"))
-	id := transferUnderOrder(f)
+	transferUnderOrder(f)
 	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
-	f.ExpectBlocked("a-cb b-cb")
-	f.CompleteOrder(id)
+	f.ExpectBlocked("a-cb b-cb c-cb")
+
+	f = leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "b-cb", "c-cb"))
+	f.OpenSwitch("a34")
+	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
+	f.ExpectBlocked("")
 	f.OpenOrder("close ac")
 	f.AdvanceTime(leadertest.SettleTime)
-	f.ExpectBlocked("a-cb b-cb c-cb")
+	f.ExpectBlocked("c-cb")
 }
 
 func TestLiveLineTagBlocksTheReclosersBeyondEachTie(t *testing.T) {
@@ -51,10 +55,10 @@ func TestLiveLineTagBlocksTheReclosersBeyondEachTie(t *testing.T) {
 	f.ExpectBlocked("a-cb b-cb")
 }
 
-func TestTagBlocksBeyondAManualTieOnlyWhileItHasSupply(t *testing.T) {
+func TestTagBlocksBeyondATieOnlyWhileItHasSupply(t *testing.T) {
 	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "b-cb", "c-cb"), leadertest.RemoveController("ab"))
 	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a2"})
-	f.ExpectBlocked("a-cb b-cb")
+	f.ExpectBlocked("a-cb b-cb c-cb")
 	f.OpenSwitch("a12")
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectBlocked("a-cb")
