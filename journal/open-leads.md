@@ -41,8 +41,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - At `ad86bd73`, default seed 34001030 raised a silent segment from unproved to in zone after a model change. It passes now, but its cause was not found, and it would not shrink.
 - With `--with fuses,new-cabinets,batteries`, the hold of a lateral ends with no release in seed 33000151, near `e2f1adbd`.
 - A failover in a reclosing sequence can strand load.
-- Each new leader keeps a finished plan's block for the longest close delay again. With two failovers, seed 610000488 of `--ordinary --practices --with fuses,tags,reclosing` at `4c6a9934` blocks a recloser for 19 s after its close.
-  In 610000565, the controllers behind a blown fuse isolate nothing while there is no leader. [Stranded seeds](stranded-seeds.md) sorts further ones.
+- In seed 610000565 of `--ordinary --practices --with fuses,tags,reclosing` at `4c6a9934`, the controllers behind a blown fuse isolate nothing while there is no leader. [Stranded seeds](stranded-seeds.md) sorts further ones.
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. [One cause](bugs/takeover-strands-every-outage.md) is fixed, and that seed was not run again. One run also kept two blocks over 10 s after an election on old disks.
 - In one start at 25,000 feeders, with an unproved first election and a hung replica, four controllers stayed silent for up to 96 s, so the cluster did not become ready.
 - At `42aafbcb`, `grid-return` at 25,000 feeders shows 797 plans as applied late, and `hurricane-full` 33. The last 1% of the breakers take 35 s ([measurements](full-size-runs.md)). None of that is traced.

@@ -470,6 +470,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [new-grant-cuts-off-relayed-controller](new-grant-cuts-off-relayed-controller.md) | A new grant made a relayed controller silent |
 | [new-leader-and-cabinets-lose-dead-time](new-leader-and-cabinets-lose-dead-time.md) | New cabinets after a change of leader caused the highest cold load |
 | [new-leader-forgets-silence](new-leader-forgets-silence.md) | A new leader took silent controllers for sensors in contact |
+| [new-leader-prolongs-block](new-leader-prolongs-block.md) | Each new leader prolonged the block of a finished plan |
 | [next-action-cannot-end-live-outage](next-action-cannot-end-live-outage.md) | The next action of a supplied segment changed nothing |
 | [no-leader-after-first-start](no-leader-after-first-start.md) | Five running replicas elected no leader after a first start |
 | [no-overvoltage-limit](no-overvoltage-limit.md) | A restoration took a bus to 1.13 pu |

@@ -46,12 +46,16 @@ func (b *Blocker) Resume() {
 		return
 	}
 	var unverifiedUntilMS uint64
+	hasCommand := map[uint64]bool{}
 	for _, sw := range workers.SelectIndexes(b.Workers, len(b.Model.Switches), func(sw grid.SwitchIndex) bool {
 		record := b.Draft.Switch(sw)
-		return record.UnverifiedUntilMs != 0 || record.RecloseBlock != nil ||
+		return record.UnverifiedUntilMs != 0 || record.RecloseBlock != nil || record.Pending != nil ||
 			b.Links.Link(sw).Status.Equipment.OnBattery || b.Model.HasController(sw) && b.reclosesBesideLoop(sw)
 	}) {
 		unverifiedUntilMS = max(unverifiedUntilMS, b.Draft.Switch(sw).UnverifiedUntilMs)
+		if command := b.Draft.Switch(sw).Pending; command != nil {
+			hasCommand[command.Plan] = true
+		}
 		if b.Links.Link(sw).Status.Equipment.OnBattery {
 			b.batteryTimers.Schedule(sw, b.Now)
 		}
@@ -61,14 +65,12 @@ func (b *Blocker) Resume() {
 		if block := b.Draft.Switch(sw).RecloseBlock; block != nil {
 			b.dueSwitches.Schedule(sw, b.Now)
 			for _, id := range block.HolderIds {
-				if b.switchesByHolder[id] = append(b.switchesByHolder[id], sw); b.Draft.Tag(id) == nil &&
-					id < loopHolderID {
-					b.extendBlock(id, grid.None, sw, b.GetCloseDelay())
-				}
+				b.switchesByHolder[id] = append(b.switchesByHolder[id], sw)
 			}
 		}
 	}
 	b.startVerificationWait(unverifiedUntilMS)
+	b.resumePlanBlocks(hasCommand)
 	b.requireAllBlocks()
 }
 

@@ -1,6 +1,7 @@
 package blocking
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -55,6 +56,23 @@ func (b *Blocker) extendBlock(planID uint64, moved, recloser grid.SwitchIndex, s
 		blocks[index].end = max(blocks[index].end, end)
 	}
 	b.planTimers.Schedule(planID, end)
+}
+
+// resumePlanBlocks sets the ends of the blocks that plans of earlier terms hold. hasCommand holds the plans with an
+// unresolved command. A finished plan with none moves no switch any more, but a close in a lost entry may rely on its block.
+func (b *Blocker) resumePlanBlocks(hasCommand map[uint64]bool) {
+	for _, id := range slices.Sorted(maps.Keys(b.switchesByHolder)) {
+		if b.Draft.Tag(id) != nil || id >= loopHolderID {
+			continue
+		}
+		settleDelay := b.GetCloseDelay()
+		if b.Draft.ActivePlan(id) == nil && !hasCommand[id] && b.verificationEnd == 0 {
+			settleDelay = b.Settings.SenseTime
+		}
+		for _, recloser := range b.switchesByHolder[id] {
+			b.extendBlock(id, grid.None, recloser, settleDelay)
+		}
+	}
 }
 
 // EndBlocksOfMove follows a controller's report that the command of the plan with planID did not move sw.

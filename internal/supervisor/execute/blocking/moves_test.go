@@ -45,3 +45,36 @@ func TestBlockEndsOnceItsCloseHasFailedToMove(t *testing.T) {
 	f.AdvanceTime(f.GetTerm().Settings.GetMaxTripTime() + 400*time.Millisecond)
 	f.ExpectBlocked("")
 }
+
+// startBlockedPickup returns once a close of ab, which has no line test and takes closeMS, is released with b-cb blocked.
+// Another switch makes the longest close of the model take 20 s.
+func startBlockedPickup(t *testing.T, closeMS float64) *leadertest.Fixture {
+	f := leadertest.StartFixture(t, leadertest.RemoveTieAC, leadertest.RemoveLineTests, leadertest.AddReclosing("b-cb"),
+		leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.CloseMS = &closeMS }),
+		leadertest.ChangeSwitch("c-cb", func(record *grid.SwitchRecord) { record.CloseMS = new(20000.0) }))
+	f.AdvanceTime(time.Minute)
+	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3"})
+	f.WaitUntil(func() bool { return f.GetSwitch("ab").Pending != nil })
+	f.AdvanceTime(200 * time.Millisecond)
+	return f
+}
+
+// rateFeederC is a model change, which resumes the blocks as a proved election does.
+func rateFeederC(network *grid.Network) { network.Feeders[2].RatingKVA = 9000 }
+
+func TestResumeEndsTheBlockOfAFinishedPlan(t *testing.T) {
+	f := startBlockedPickup(t, 400)
+	f.AdvanceTime(time.Second)
+	f.ExpectDead("a3")
+	f.ExpectBlocked("b-cb")
+	f.ApplyModelEdit(rateFeederC)
+	f.AdvanceTime(8 * time.Second)
+	f.ExpectBlocked("")
+}
+
+func TestResumeKeepsTheBlockOfACloseUnderWay(t *testing.T) {
+	f := startBlockedPickup(t, 10000)
+	f.ApplyModelEdit(rateFeederC)
+	f.AdvanceTime(9 * time.Second)
+	f.ExpectBlocked("b-cb")
+}
