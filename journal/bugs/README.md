@@ -61,6 +61,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [blown-fuses-not-listed](blown-fuses-not-listed.md) | Blown fuses were missing from the outages |
 | [branch-current-never-measured](branch-current-never-measured.md) | A sectionalizer's excess current was never measured |
 | [breaker-cycles-during-return](breaker-cycles-during-return.md) | A return to normal repeated a close that had no supply |
+| [breaker-in-doubt-drops-picked-up-load](breaker-in-doubt-drops-picked-up-load.md) | A breaker in doubt made relief drop restored load |
 | [brief-supply-keeps-switch-held](brief-supply-keeps-switch-held.md) | A brief supply ended the hold of a segment, but not of its switch |
 | [buffered-grpc-answer-loses-trailers](buffered-grpc-answer-loses-trailers.md) | A buffered gRPC answer lost its status |
 | [bus-filter-omits-possible-trip](bus-filter-omits-possible-trip.md) | The outages of one bus omitted a possible trip |

@@ -44,9 +44,9 @@ func (v presentView) LoadScale(segment grid.SegmentIndex) float64 {
 	return max(v.forecastScale, v.Draft.Segment(segment).MeasuredScale) * v.GetColdFactor(segment)
 }
 
-// IsClosed implements limits.State.
+// IsClosed implements limits.State. A breaker in doubt counts as open, since no current measures the load behind it.
 func (v presentView) IsClosed(sw grid.SwitchIndex) bool {
-	if v.isReadBack {
+	if v.isReadBack || v.Model.Switches[sw].Heads != grid.None {
 		return sw != v.Opened && v.Draft.IsClosed(sw)
 	}
 	return v.WorstCase.IsClosed(sw) && !isStuckOpen(v.Data, sw)

@@ -131,3 +131,25 @@ func TestSwitchingCountsTheOtherFeedersOfASourceAsMeasured(t *testing.T) {
 	f.AdvanceTime(leadertest.SettleTime)
 	leadertest.ExpectEqual(t, "the number of measured overloads", f.GetTerm().Counters["overload_measured"], 0)
 }
+
+// Source b carries b1 and a4. The dead load behind d-cb would take it above its rating.
+func TestBreakerInDoubtAddsNoMeasuredLoad(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveTieAC, func(network *grid.Network) {
+		network.Sources[1].RatingKVA = 2700
+		network.Feeders = append(network.Feeders, grid.FeederRecord{ID: "d", Breaker: "d-cb"})
+		network.Buses = append(network.Buses, grid.BusRecord{ID: "d1", KW: 1000})
+		network.Switches = append(network.Switches, grid.SwitchRecord{ID: "d-cb", Kind: "breaker", From: "b0", To: "d1"})
+	})
+	f.OpenSwitch("d-cb")
+	f.PlayFault("a3")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectDead("a3 d1")
+	f.CutRadio("d-cb")
+	f.RestoreBackup(f.TakeBackup())
+	f.AdvanceTime(2 * leadertest.SettleTime)
+	draft := f.GetTerm().Draft
+	leadertest.ExpectEqual(t, "whether d-cb is in doubt", draft.IsInDoubt(f.Model.SwitchByID["d-cb"]), true)
+	f.ExpectDead("a3 d1")
+	overload := draft.Feeder(f.Model.FeederByID["b"]).Overload
+	leadertest.ExpectEqual(t, "whether an overload is measured", overload != nil && !overload.ForecastOnly, false)
+}
