@@ -59,7 +59,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - A backup just after a replica's start can lack that replica's history, whose database opens later. The command then exits 3.
 - At `7e559b80`, one recorded run on real processes left two reclosers blocked at its end, and four segments `close_refused` for over 60 s. It also omitted five dead segments from a list, each near a failure.
 - A manual tie that was marked open, closed with no mark, and then marked and opened again left a healthy segment `faulted`, in one run.
-- For 4 to 7 s after a restore during a large outage, `ListOutages` omitted up to 17% of the dead segments instead of listing them as unknown, in three runs on a loaded machine.
 - In one loss of 1,000 feeders on a loaded machine, a whole feeder became held. The plant may have sensed late.
 - One outage row, of a lateral behind an open mark on a faulted trunk, had no cause and advised to wait for 32 s. After a report of a found fault behind a recloser with no controller, one run listed the healthy segment upstream as `faulted`. Neither repeated on a small network.
 - After a crew's open in a first dead time, automation opens a `start` switch behind it, and the audit reports `close_onto_fault`. That looks like a false alarm. One other audit says that a breaker could reclose onto a confirmed tag behind a blown fuse. Neither is traced.

@@ -19,13 +19,24 @@ func (s *Supervisor) newAdvisor(now time.Duration, current *state.State) *advice
 func (s *Supervisor) newWorkerAdvisor(now time.Duration, current *state.State, worker int) *advice.Advisor {
 	advisor := advice.New(current, s.tools[worker].Walker, func(sw grid.SwitchIndex) bool { return s.isSilent(now, sw) })
 	// Silence counts from this replica's start, and a controller that it has never heard has shown it no voltage.
-	advisor.SetUnheard(func(sw grid.SwitchIndex) bool { return !s.Links.Link(sw).IsHeard() })
+	advisor.SetUnheard(func(sw grid.SwitchIndex) bool {
+		return !s.Links.Link(sw).IsHeard() || s.hasUnloggedVoltage(current, sw)
+	})
 	advisor.IsRevoked = s.config.IsRevoked
 	advisor.HasEmptyBattery = func(sw grid.SwitchIndex) bool {
 		remaining, isKnown := s.Links.Link(sw).GetBatteryRemaining(now)
 		return isKnown && remaining == 0
 	}
 	return advisor
+}
+
+// hasUnloggedVoltage reports that the newest status of sw is ahead of current, and contradicts its supply of a side.
+// After a restore, that lasts until the controller has repeated the events that the earlier cluster acknowledged.
+func (s *Supervisor) hasUnloggedVoltage(current *state.State, sw grid.SwitchIndex) bool {
+	status, record, sides := &s.Links.Link(sw).Status, current.Switch(sw), current.Model.Switches[sw].Segments
+	return (status.Cabinet != record.Cabinet || status.Sequence > record.Sequence) &&
+		(status.Live[grid.From] == current.IsDead(sides[grid.From]) ||
+			status.Live[grid.To] == current.IsDead(sides[grid.To]))
 }
 
 // newLeaderAdvisor returns the Advisor of the leader's whole log.
