@@ -82,7 +82,6 @@ These seeds of `--ordinary --practices` were traced near `a0c9903a`, and are not
 
 None of these was reproduced, and none has a test.
 
-- A later stop of closing replaces the reason, and so [the notice of a lost grid](bugs/earlier-stop-hides-grid-loss.md).
 - With a replica down and silent witnesses, every replica drops the events that await their securing once they exceed [the limit](bugs/model-change-in-grid-loss-drops-history.md).
 - Fault location judges a late report by the indicator mark and the equipment of its time. Lateral incidents, the inference of a silent switch's trip and an outage's origin use that mark too,
   but take `latched_flags`, `fuse_saving` and protection from the present model. A good mark or a model change that `ec8eac45` logged has no time.

@@ -6,6 +6,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 // commitEmptyEntries advances the log by count entries that hold no write.
@@ -129,4 +130,28 @@ func TestReusedVersionsAreBoundedOnceEveryReplicaMatches(t *testing.T) {
 	if r.restartLeader(); !mayBeReused(lostVersion) || mayBeReused(lostVersion+1000) {
 		t.Errorf("the bound on the lost versions is not near %d", lostVersion)
 	}
+}
+
+func TestLossOfEntriesAndAnOperatorsStopKeepEachOthersReason(t *testing.T) {
+	r := prepareRollback(t, 0)
+	stopClosing := func(reason string) {
+		r.acknowledgeWrite(&fenmarkv1.SetClosingStoppedRequest{
+			Stopped: true, Options: &fenmarkv1.WriteOptions{Reason: reason},
+		})
+	}
+	expectReason := func(expected string) {
+		response := r.callReplica(r.requireLeader(), viewer, &fenmarkv1.GetSettingsRequest{}, accepted)
+		if reason := response.Message.(*fenmarkv1.GetSettingsResponse).StopReason; reason != expected {
+			t.Errorf("the reason is %q, expected %q", reason, expected)
+		}
+	}
+	r.commitUnsecuredWrite(&fenmarkv1.PlaceTagRequest{Bus: "b2"})
+	r.listTags() // The next entry stores the commit index.
+	r.setFieldCutOff(false)
+	r.loseEntries()
+	stopClosing("radio work")
+	r.restartLeader()
+	expectReason("radio work; since then, " + state.LostEntriesReason)
+	stopClosing("crews")
+	expectReason("crews; before that, " + state.LostEntriesReason)
 }

@@ -13,10 +13,7 @@ import (
 // restoredIDGap keeps the ids given out after a restore apart from those that the backup missed, even if the wall clock is behind.
 const restoredIDGap = 1_000_000
 
-const (
-	restoreStopReason = "restored from a backup; check the tags, holds, modes and manual switches before resuming"
-	earlierStopInfix  = "; closing was ALREADY stopped: "
-)
+const earlierStopInfix = "; closing was ALREADY stopped: "
 
 // MarkCommittedTime records in the dead segments of snapshot that its entries up to the log time committedMS are
 // committed, so that a loss of later entries hides no earlier line test. It leaves an earlier doubt as it is.
@@ -50,11 +47,11 @@ func PrepareRestore(data []byte, committedIndex uint64, restoredAt time.Time) ([
 	}
 	// A resume ends every stop, so the operator must still see an earlier one.
 	if earlier := policy.StopReason; !policy.ClosingStopped {
-		policy.StopReason = restoreStopReason
+		policy.StopReason = state.RestoreReason
 	} else if _, kept, isNested := strings.Cut(earlier, earlierStopInfix); isNested {
-		policy.StopReason = restoreStopReason + earlierStopInfix + kept
+		policy.StopReason = state.RestoreReason + earlierStopInfix + kept
 	} else {
-		policy.StopReason = restoreStopReason + earlierStopInfix + cmp.Or(earlier, "no reason was given")
+		policy.StopReason = state.RestoreReason + earlierStopInfix + cmp.Or(earlier, "no reason was given")
 	}
 	policy.ClosingStopped, policy.EntriesLost, policy.Restored, policy.LossAccepted = true, true, true, true
 	policy.ManifestDigest, policy.ManifestIndex = "", 0 // The restore checks the backup's manifest itself, and may be told to do without it.

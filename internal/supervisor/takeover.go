@@ -10,7 +10,7 @@ import (
 )
 
 // TakeoverStopReason is the stopReason of PrepareFencing for the survivors of a lost majority.
-const TakeoverStopReason = "a minority has taken over; check the tags, holds, modes and manual switches before resuming"
+const TakeoverStopReason = state.TakeoverReason
 
 // PrepareFencing follows PrepareRestore, whose reason for the stop of closing an empty stopReason keeps. The earlier
 // cluster may still run, and move each remote switch of model until its controller is fenced.
@@ -20,7 +20,7 @@ func PrepareFencing(data []byte, model *grid.Model, stopReason string) ([]byte, 
 		return nil, err
 	}
 	snapshot.Policy.StopReason = strings.Replace(
-		snapshot.Policy.StopReason, restoreStopReason, cmp.Or(stopReason, restoreStopReason), 1)
+		snapshot.Policy.StopReason, state.RestoreReason, cmp.Or(stopReason, state.RestoreReason), 1)
 	AddOmittedSwitches(snapshot, model)
 	for _, record := range snapshot.Switches {
 		if model.Switches[record.Index].Remote {

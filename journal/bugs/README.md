@@ -367,6 +367,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [late-witnesses-block-commands-after-takeover](late-witnesses-block-commands-after-takeover.md) | Witnesses that reported after a takeover's resume took no command |
 | [later-fault-explains-failed-test](later-fault-explains-failed-test.md) | A later fault nearby ended the suspect of a failed test |
 | [later-step-delays-cold-pickup](later-step-delays-cold-pickup.md) | A later forecast step excuses no cold load |
+| [later-stop-erases-reason](later-stop-erases-reason.md) | A later stop of closing erased the notice of a lost grid |
 | [later-trip-clears-possible-trip-zone](later-trip-clears-possible-trip-zone.md) | A later trip cleared a segment in the zone of a possible trip |
 | [later-trip-explains-crew-outage](later-trip-explains-crew-outage.md) | After new cabinets, a later trip explained a crew's outage |
 | [later-trip-hides-open-by-hand](later-trip-hides-open-by-hand.md) | A later trip hid a crew's open |

@@ -5,10 +5,9 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
-
-const lostEntriesReason = "committed log entries were lost; check the tags, holds, modes, marks and model before resuming"
 
 // firstReportTime is how long after the first election of a restored cluster the controllers in contact take to report.
 // The loss that they show is the one for which the restore has stopped closing, so a resume in that time covers it.
@@ -49,7 +48,7 @@ func (l *Leader) recordConflict(conflict replication.Conflict) {
 	if isAnnounced {
 		return
 	}
-	l.SetClosingStopped(true, lostEntriesReason)
+	l.SetClosingStopped(true, state.AppendStopReason(l.Draft().Policy(), state.LostEntriesReason))
 	l.observer.AssumeLostTests(false)
 	l.Logger.Error("committed log entries were lost; all closing is stopped", "term", conflict.Term, "index", conflict.Index)
 }

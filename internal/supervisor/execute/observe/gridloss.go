@@ -8,6 +8,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -17,7 +18,6 @@ const (
 	gridLossCount   = 10
 	gridLossDivisor = 10
 	gridLossWindow  = 61 * time.Second
-	gridLossReason  = "many sources were lost within a minute, so the transmission grid has failed"
 )
 
 // recordSourceLoss dates the latest loss of its source that the breaker sw has logged, and stops automatic closing
@@ -46,21 +46,16 @@ func (o *Observer) recordSourceLoss(sw grid.SwitchIndex) {
 		o.addSourceColdLoad(source, last.Time-events[index].Time)
 	}
 	if !o.isStoppedForGridLoss() && o.isGridLost() {
-		o.Logger.Warn("automatic closing stopped", "reason", gridLossReason)
+		o.Logger.Warn("automatic closing stopped", "reason", state.GridLossReason)
 		o.Draft.UpdatePolicy(func(policy *statepb.Policy) {
-			// Whoever ends an earlier stop acknowledges this one too, and so must see it.
-			if policy.ClosingStopped && policy.StopReason != "" {
-				policy.StopReason += "; since then, " + gridLossReason
-			} else {
-				policy.ClosingStopped, policy.StopReason = true, gridLossReason
-			}
+			policy.ClosingStopped, policy.StopReason = true, state.AppendStopReason(policy, state.GridLossReason)
 		})
 		o.WakeAllAreas()
 	}
 }
 
 func (o *Observer) isStoppedForGridLoss() bool {
-	return o.Draft.Policy().ClosingStopped && strings.Contains(o.Draft.Policy().StopReason, gridLossReason)
+	return o.Draft.Policy().ClosingStopped && strings.Contains(o.Draft.Policy().StopReason, state.GridLossReason)
 }
 
 // listSourceLossTimes returns the log time of each source's latest loss since the last resume, in ascending order.

@@ -117,3 +117,14 @@ func TestLostGridIsNamedInAnEarlierStopOfClosing(t *testing.T) {
 	loseSources(f, 0, 12, true)
 	f.ExpectMatch(f.GetTerm().Draft.Policy().StopReason, "^radio work; since then, many sources [^;]*$")
 }
+
+func TestLaterStopOfClosingKeepsTheNoticeOfALostGrid(t *testing.T) {
+	f := leadertest.StartFixture(t, addSources)
+	loseSources(f, 0, 12, true)
+	for _, reason := range []string{"radio work", "crews on the lines"} {
+		f.SendWrite(&fenmarkv1.SetClosingStoppedRequest{
+			Stopped: true, Options: &fenmarkv1.WriteOptions{Reason: reason},
+		}, "")
+		f.ExpectMatch(f.GetTerm().Draft.Policy().StopReason, "^"+reason+"; before that, many sources [^;]*$")
+	}
+}

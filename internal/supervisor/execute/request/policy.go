@@ -51,7 +51,9 @@ func (h *Handler) SetMode(feeder grid.FeederIndex, substation grid.SubstationInd
 
 // SetClosingStopped stops or resumes automatic closing. Isolation continues either way.
 func (h *Handler) SetClosingStopped(stopped bool, reason string) {
-	if !stopped {
+	if stopped {
+		reason = state.MergeStopReason(h.Draft.Policy(), reason)
+	} else {
 		h.observer.AcknowledgeGridLoss()
 	}
 	if h.Draft.Policy().EntriesLost && !stopped {
