@@ -49,6 +49,27 @@ func TestBackupReplacesNoMoreCompleteOne(t *testing.T) {
 	f.waitForOutput("fenmark history --audit", "earlier")
 }
 
+// A named pipe in place of a file of the database delays its opening, until the command has had time to start.
+func TestBackupWaitsForAReplicaThatIsOpeningItsHistory(t *testing.T) {
+	f := startField(t, func(d *deployment) {
+		d.run(`for path in cluster/replica-*/config.json; do
+			jq '.snapshot_entries = 5' $path >next; mv next $path; done`)
+	})
+	f.run(`for count in $(seq 30); do fenmark closing stop --reason "write $count"; done`)
+	f.run("fenmark admin backup -o nightly")
+	f.waitForOutput("fenmark status --json | jq '[.. | .stored_log_compacted? | select(.)] | length'", "3")
+	f.killReplicas(0, 1, 2)
+	f.run(`rm -r machine-{0,1}/history; path=$(find machine-2/history -name 'OPTIONS-*' | sort | tail -1)
+		mv $path options; mkfifo $path; ln $path pipe`)
+	f.startReplica(0)
+	f.startReplica(1)
+	f.run("fenmark status --wait leader --timeout 60s")
+	f.startReplica(2)
+	f.waitForOutput("fenmark status --json | jq '[.. | .serving? | select(.)] | length'", "3")
+	f.run(`(sleep 3; timeout 60 cp options pipe) >/dev/null 2>&1 &
+		fenmark admin backup -o nightly --timeout 60s`, "wrote nightly.history")
+}
+
 func TestOldDiskAfterARestoreNeitherAddsLostEventsNorLosesKeptOnes(t *testing.T) {
 	f := startField(t)
 	f.killReplicas(0, 1, 2) // The log then skips terms before the restore does.

@@ -56,7 +56,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - One real run's history showed a dead trunk segment as supplied for 27 s, and another logged one loss of a source as two.
 - When two sources return together, the one that reports first can take the utility's allowance for load of a low priority.
 - At a load average near 190 on 32 cores, `TestEarlierReleaseUtilityResumes/second-release` failed once: the healthy `f1` and `f3` became `faulted` beside the stored fault of `f2`, and stayed so. Its controllers were probably silent for a moment after the upgrade. 18 further runs passed.
-- A backup just after a replica's start can lack that replica's history, whose database opens later. The command then exits 3.
 - At `7e559b80`, one recorded run on real processes left two reclosers blocked at its end, and four segments `close_refused` for over 60 s. It also omitted five dead segments from a list, each near a failure.
 - A manual tie that was marked open, closed with no mark, and then marked and opened again left a healthy segment `faulted`, in one run.
 - In one loss of 1,000 feeders on a loaded machine, a whole feeder became held. The plant may have sensed late.

@@ -40,8 +40,8 @@ func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 			return errors.New("the replica lost state during the backup; try again")
 		}
 		download := &historyDownload{
-			api: api, leaderIndex: leaderIndex, statuses: getStatuses(ctx, api), through: backup.Index,
-			timeout: c.Timeout,
+			api: api, leaderIndex: leaderIndex, statuses: waitForHistories(ctx, api, c.Timeout),
+			through: backup.Index, timeout: c.Timeout,
 		}
 		source := func(visit func(history.Batch) error) error { return download.copyBatches(ctx, visit) }
 		if err := saveBackup(console, c.Output, data, source, download.getExpiredVersion()); err != nil {

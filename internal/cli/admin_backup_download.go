@@ -29,6 +29,22 @@ type historyDownload struct {
 	logIdentity string
 }
 
+// waitForHistories returns the statuses once no serving replica is still opening its history, or after timeout. Until
+// then, the status of such a replica shows none of the entries that it holds.
+func waitForHistories(ctx context.Context, api *client.Client, timeout time.Duration) []statusResult {
+	const pollInterval = 100 * time.Millisecond
+	isOpening := func(status statusResult) bool {
+		return status.response.GetServing() && status.response.HistoryVersion == 0 &&
+			status.response.HistoryProblem == ""
+	}
+	for deadline := time.Now().Add(timeout); ; time.Sleep(pollInterval) {
+		statuses := getStatuses(ctx, api)
+		if !slices.ContainsFunc(statuses, isOpening) || time.Now().After(deadline) {
+			return statuses
+		}
+	}
+}
+
 // getExpiredVersion returns the last version that a replica has deleted for its age, or 0.
 func (d *historyDownload) getExpiredVersion() (version uint64) {
 	for _, status := range d.statuses {

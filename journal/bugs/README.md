@@ -49,6 +49,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [backup-copies-incomplete-history](backup-copies-incomplete-history.md) | A backup replaced a complete history with an almost empty one |
 | [backup-isolation](backup-isolation.md) | The causes of late isolation, and opens behind a boundary that may be stuck |
 | [backup-lockout-starts-grant-open](backup-lockout-starts-grant-open.md) | A grant opened a motor switch during a shot |
+| [backup-misses-opening-history](backup-misses-opening-history.md) | A backup just after a replica's start lacked that replica's history |
 | [backup-needs-leaders-history](backup-needs-leaders-history.md) | `admin backup` saved no history while the leader's was damaged |
 | [backup-open-delays-restoration](backup-open-delays-restoration.md) | A backup open made restoration miss 30 s |
 | [backup-stays-off-normal](backup-stays-off-normal.md) | A backup stayed off normal after all repairs |
