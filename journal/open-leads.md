@@ -81,7 +81,6 @@ These seeds of `--ordinary --practices` were traced near `a0c9903a`, and are not
 
 None of these was reproduced, and none has a test.
 
-- With a replica down and silent witnesses, every replica drops the events that await their securing once they exceed [the limit](bugs/model-change-in-grid-loss-drops-history.md).
 - Fault location judges a late report by the indicator mark and the equipment of its time. Lateral incidents, the inference of a silent switch's trip and an outage's origin use that mark too,
   but take `latched_flags`, `fuse_saving` and protection from the present model. A good mark or a model change that `ec8eac45` logged has no time.
 - A [lockout by hand](bugs/lockout-by-hand-is-not-held.md) in a dead time that no leader hears is not held if the recloser's record begins with a return of voltage within `reset_s`.

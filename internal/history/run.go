@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
@@ -46,16 +47,32 @@ func (r *Recorder) Run(ctx context.Context, send func(to int, data []byte)) {
 	}
 }
 
-// limitUnsaved drops the unsaved batches if they hold more events than the model of current allows.
+// limitUnsaved drops the unsaved batches if they hold more events than the model of current allows. Every replica
+// drops the same unpublished ones, so those with a write stay, unless they take half of that limit.
 func (r *Recorder) limitUnsaved(current *state.State) {
-	eventCount := len(r.unpublished)
-	for _, batch := range slices.Concat(r.unsaved, r.unpublished) {
-		eventCount += len(batch.Events)
+	limit := minUnsavedLimit + unsavedEventsPerSegment*len(current.Model.Segments)
+	eventCount := countQueuedEvents(r.unsaved) + countQueuedEvents(r.unpublished)
+	if eventCount <= limit {
+		return
 	}
-	if eventCount > minUnsavedLimit+unsavedEventsPerSegment*len(current.Model.Segments) {
-		r.unsaved, r.unpublished = nil, nil
-		r.Counters.Add("history_events_dropped_queue_full", int64(eventCount))
+	r.unsaved, r.unpublished = nil, slices.DeleteFunc(r.unpublished, func(batch Batch) bool {
+		return !slices.ContainsFunc(batch.Events, func(e *fenmarkv1.Event) bool {
+			return e.GetKind() == fenmarkv1.Event_KIND_WRITE
+		})
+	})
+	if countQueuedEvents(r.unpublished) > limit/2 {
+		r.unpublished = nil
 	}
+	r.Counters.Add("history_events_dropped_queue_full", int64(eventCount-countQueuedEvents(r.unpublished)))
+}
+
+// countQueuedEvents counts each batch as one more event.
+func countQueuedEvents(batches []Batch) int {
+	count := len(batches)
+	for _, batch := range batches {
+		count += len(batch.Events)
+	}
+	return count
 }
 
 // runWriter does all writing to the Store. It may block on the disk for ever.

@@ -837,6 +837,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [unresolved-gateway-name-stops-replicas](unresolved-gateway-name-stops-replicas.md) | One gateway name that did not resolve kept every replica from starting |
 | [unresolved-name-stops-gateway](unresolved-name-stops-gateway.md) | One replica name that did not resolve kept a gateway from starting |
 | [unrestored-load-sweep](unrestored-load-sweep.md) | Four cases in which healthy load stayed off |
+| [unsecured-events-overflow](unsecured-events-overflow.md) | Every replica dropped the events that awaited their securing |
 | [unsecured-plan-shown-applied](unsecured-plan-shown-applied.md) | The console and the history showed a plan as applied, and it was then lost |
 | [unseen-rollback-sweep](unseen-rollback-sweep.md) | What the fuzzer found once it drew unseen rollbacks |
 | [unseen-trip-beside-restricted-segment](unseen-trip-beside-restricted-segment.md) | An unseen trip left a faulted segment clear, beyond a restricted one |

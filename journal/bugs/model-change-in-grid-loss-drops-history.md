@@ -6,6 +6,6 @@
 
 **Fix.** The limit grows by four events for each segment of the model.
 
-**Cost.** With a hung disk at full size, about nine times the memory for unsaved events. Every replica still drops them if that many await their securing, as with a replica down and silent witnesses.
+**Cost.** With a hung disk at full size, about nine times the memory for unsaved events. Every replica [still drops most of them](unsecured-events-overflow.md) if that many await their securing.
 
 **Test.** `TestUnsavedEventsOfEverySegmentAreKept`.
