@@ -849,6 +849,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [up-overwrites-deployed-cluster](up-overwrites-deployed-cluster.md) | `up --dir .` overwrote a deployment's cluster directory |
 | [up-resume-holds-reclosing-feeder](up-resume-holds-reclosing-feeder.md) | `fenmark up` resumed a recloser in a dead time as held |
 | [upgrade-ends-old-survivor-and-learner](upgrade-ends-old-survivor-and-learner.md) | In mid-upgrade, an old survivor and an old learner exited |
+| [upgrade-forgets-patrol-reports](upgrade-forgets-patrol-reports.md) | An upgrade discarded the patrol reports of a dead zone |
 | [upgrade-invents-holds-and-faults](upgrade-invents-holds-and-faults.md) | The upgrade from `238b796` invented holds and faults |
 | [upgrade-marks-held-fault-repaired](upgrade-marks-held-fault-repaired.md) | The upgrade from format 1 took a held fault as repaired |
 | [upgrade-reinstates-released-hold](upgrade-reinstates-released-hold.md) | The upgrade held a segment again whose hold had been released |

@@ -67,13 +67,18 @@ func (s *State) resolveOrigin(record statepb.Segment) statepb.Segment {
 }
 
 // dateOutages sets Segment.DeadBeforeMs in an entry or a snapshot of a format before 6. A repair report that such a
-// release has accepted for the outage keeps counting.
+// release has accepted for the outage keeps counting. Each report is compared with the latest date in its zone, so
+// that must be the start of the outage, and not the last change of a record.
 func dateOutages(entry *statepb.Entry) {
 	for _, record := range entry.Segments {
+		beforeMS := entry.LogTimeMs + 1
+		if record.Dead && record.DeadSinceWallMs != 0 {
+			beforeMS -= min(uint64(max(0, entry.WallMs-record.DeadSinceWallMs)), entry.LogTimeMs)
+		}
 		if record.Condition == statepb.Condition_CONDITION_REPAIRED {
-			record.DeadBeforeMs = record.RepairedMs
+			record.DeadBeforeMs = min(record.RepairedMs, beforeMS)
 		} else if record.Dead {
-			record.DeadBeforeMs = entry.LogTimeMs + 1
+			record.DeadBeforeMs = beforeMS
 		}
 	}
 }

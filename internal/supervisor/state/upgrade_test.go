@@ -70,3 +70,27 @@ func TestUpgradeKeepsOnlyARealRelease(t *testing.T) {
 		}
 	}
 }
+
+// The outage began at the log time 10 s, and two of its three segments were reported at 20 s and 30 s.
+func TestUpgradeDatesAnOutageBeforeEachOfItsRepairReports(t *testing.T) {
+	const repaired, deadSinceMS = statepb.Condition_CONDITION_REPAIRED, 1_700_000_000_000
+	data, err := (&statepb.Entry{
+		Format: 5, LogTimeMs: 60_000, WallMs: deadSinceMS + 50_000, Segments: []*statepb.Segment{
+			{Index: 1, Dead: true, DeadSinceWallMs: deadSinceMS},
+			{Index: 2, Dead: true, DeadSinceWallMs: deadSinceMS, Condition: repaired, RepairedMs: 20_000},
+			{Index: 3, Dead: true, DeadSinceWallMs: deadSinceMS, Condition: repaired, RepairedMs: 30_000},
+		},
+	}).MarshalVT()
+	if err != nil {
+		t.Fatal(err)
+	}
+	entry, err := state.Decode(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, record := range entry.Segments {
+		if record.DeadBeforeMs != 10_001 {
+			t.Errorf("segment %d has DeadBeforeMs %d, expected 10001", record.Index, record.DeadBeforeMs)
+		}
+	}
+}
