@@ -79,6 +79,7 @@ func TestSuccessorOfTheVoterLogsTheUnprovedElection(t *testing.T) {
 			t.Fatal("the voter has not handed over after 10 s")
 		}
 	}
+	g.clockLags[leader] = 0 // After a stop of its clock, it would recover as unproved.
 	g.suspended, g.isolated = -1, 1-leader
 	g.advanceTime(5 * time.Second)
 	successor := g.replicas[g.requireLeader()]
