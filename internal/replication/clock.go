@@ -16,6 +16,10 @@ const (
 	maxClockDrift = 0.002
 	// clockTolerance is the lag that a replica leaves uncorrected.
 	clockTolerance = 40 * time.Millisecond
+	// minSnapshotLag is the least lag that may follow a start from a snapshot of the machine's memory.
+	minSnapshotLag = 500 * time.Millisecond
+	// NTP slews a clock by less than 1/maxSlewDivisor of the elapsed time.
+	maxSlewDivisor = 4
 	// minGroupWithSharedSuspend is the smallest group of which a minority has two replicas.
 	minGroupWithSharedSuspend = 5
 )
@@ -29,6 +33,13 @@ func (b clockBound) getReading(now time.Duration) time.Duration {
 		return 0
 	}
 	return b.reading + time.Duration(float64(now-b.at)*(1-maxClockDrift))
+}
+
+// suspendState sums the corrections of the clock, since messages that were queued during a suspend show its lag in parts.
+type suspendState struct {
+	lag, correctedAt time.Duration
+	// incarnation is the one that restartRecovery last replaced, or 0. It had the same clock.
+	incarnation uint64
 }
 
 // clockGap is the latest rejoin after which the bounds may rest only on replicas that were suspended together.
@@ -55,8 +66,8 @@ func (n *Node) mergeClocks(from int, envelope *replicationpb.Envelope) {
 		}
 		return time.Duration(envelope.Clocks[replica])
 	}
-	if lag := getReading(n.config.Index) - n.now; lag > clockTolerance && n.config.AdvanceClock != nil {
-		n.advanceClock(lag)
+	if own := n.config.Index; own < len(envelope.Clocks) {
+		n.correctClock(envelope.Incarnations[own], time.Duration(envelope.Clocks[own]))
 	}
 	for replica := range n.peers {
 		if bound, reading := &n.peers[replica].clock, getReading(replica); reading > 0 {
@@ -84,6 +95,23 @@ func (n *Node) getClockCheckedSince(stamp time.Duration) time.Duration {
 		}
 	}
 	return max(since, n.clockGap.heardAt)
+}
+
+// correctClock takes a peer's bound on the clock of the boot with incarnation.
+func (n *Node) correctClock(incarnation uint64, reading time.Duration) {
+	s, lag, isCurrent := &n.suspend, reading-n.now, incarnation == n.peers[n.config.Index].incarnation
+	if lag <= clockTolerance || n.config.AdvanceClock == nil ||
+		!isCurrent && (incarnation == 0 || incarnation != s.incarnation) {
+		return
+	}
+	elapsed := n.now - s.correctedAt
+	if n.advanceClock(lag); !isCurrent {
+		return
+	}
+	if s.lag, s.correctedAt = max(0, s.lag-elapsed/maxSlewDivisor)+lag, n.now; s.lag >= minSnapshotLag {
+		*s = suspendState{incarnation: incarnation}
+		n.restartRecovery()
+	}
 }
 
 // advanceClock leaves the bounds on other clocks as they are. Some may date from after

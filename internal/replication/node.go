@@ -198,6 +198,7 @@ type Node struct {
 	latency      latencyTracker
 	proofs       proofState
 	clockGap     clockGap
+	suspend      suspendState
 	securing     securingState
 	divergence   divergenceState
 	upgrade      upgradeState

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -40,6 +41,8 @@ type recovery struct {
 	isFirstStart bool
 	isLost       bool // a loss of data is certain
 	hasJoined    bool
+	// resumedAt is the time of restartRecovery, or 0 after a start.
+	resumedAt time.Duration
 	// replacedBy is State.ReplacedBy. While it is set, the replica never joins.
 	replacedBy *Witness
 	// provedFrom is when the replica's votes begin to count as proved.
@@ -101,6 +104,24 @@ func (n *Node) startRecovery(contents Contents) {
 	if planted.IsActive(planted.VoteOnEmptyDisk) {
 		n.recovery = recovery{hasJoined: true, isTrusted: true}
 	}
+}
+
+// restartRecovery makes a resume a new boot. A machine that starts from a snapshot of its memory looks like one that
+// was suspended, but it has forgotten the promises that followed the snapshot, and the original may still run.
+func (n *Node) restartRecovery() {
+	r, own := &n.recovery, &n.peers[n.config.Index]
+	if r.replacedBy != nil {
+		return
+	}
+	n.counters["recovery_after_suspend"]++
+	// Two clones of one snapshot differ only in their clocks.
+	n.random = rand.New(rand.NewPCG(n.random.Uint64(), uint64(n.now)))
+	n.config.Seed = n.random.Uint64()
+	n.chooseIncarnation(own.incarnation)
+	*r = recovery{
+		isFirstStart: r.isFirstStart, isLost: r.isLost || n.disk.minWriteCount > own.writeCount, resumedAt: n.now,
+	}
+	n.leaveGroup()
 }
 
 // restartProbing discards the reports of a replica that has not joined.

@@ -49,7 +49,7 @@ func GetRecoveryQuorum(memberCount int) int {
 // ObserveWitness takes the witness in a status that was sampled since this boot.
 func (n *Node) ObserveWitness(now time.Duration, witness Witness) {
 	n.now = now
-	if r := &n.recovery; r.acceptsWitnesses() {
+	if r := &n.recovery; r.acceptsWitnesses() && (r.resumedAt == 0 || witness.SampledAfter >= r.resumedAt) {
 		if r.witnesses == nil {
 			r.witnesses, r.firstWitnessAt = map[uint32]entryID{}, now
 		}

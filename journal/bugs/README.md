@@ -627,6 +627,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [replaced-majority-returns](replaced-majority-returns.md) | Two replaced replicas returned as a second cluster |
 | [replacement-succeeds-unsecured](replacement-succeeds-unsecured.md) | `replace-replica` succeeded while an old disk could undo its revocation |
 | [replacement-takes-used-address](replacement-takes-used-address.md) | `replace-replica --address` accepted another replica's address |
+| [replica-resumed-from-snapshot](replica-resumed-from-snapshot.md) | A replica that started from a snapshot of its memory lost acknowledged writes |
 | [report-drops-avoided-minutes](report-drops-avoided-minutes.md) | Avoided minutes after the end of a period counted in none |
 | [report-drops-interruption-at-period-end](report-drops-interruption-at-period-end.md) | An interruption across the end of a period counted in none |
 | [report-forgets-long-repair](report-forgets-long-repair.md) | The report forgot a fault whose repair took over 10 minutes |

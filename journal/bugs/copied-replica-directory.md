@@ -56,8 +56,8 @@ A whole new recovery of the original took the other history as its floor, and el
 
 **Cost.** One unproved election if a replica has lost its disk, or restarted before its first write, and the only peer that knew the earlier boot returns later. While the original and the copy each reach a peer, and those reach each other, the elections repeat.
 
-**What remains.** A machine that is cloned with its memory has the same incarnation. A peer stores the copy's incarnation only with its next write, so it forgets it if it restarts first.
-Its own recovery with the original alone is then unproved, and skips terms. Neither case has a test.
+**What remains.** A machine that is [cloned with its memory](replica-resumed-from-snapshot.md) gets a new incarnation only if its clock stood still. A peer stores the copy's incarnation only with its next write, so it forgets it if it restarts first.
+Its own recovery with the original alone is then unproved, and skips terms. That has no test.
 
 **Tests.** All of `internal/replica/copied_directory_test.go`. Those of the first fix replace an expected failure that demanded that the second majority elect no leader.
 It cannot meet that, since its inputs equal those of a restart on an old disk.
