@@ -97,6 +97,21 @@ func TestOpenMarkReinstatesNoFaultThatAMeasuredSupplyHasEnded(t *testing.T) {
 	}
 }
 
+func TestOpenMarkBesideAManualTieReinstatesNoFaultOfALateral(t *testing.T) {
+	f := leadertest.StartFixture(t, addRecloser("a12"), leadertest.RemoveController("a23"),
+		leadertest.AddLateralOfKindFuse("a3", "x"), leadertest.RemoveController("ac"),
+		leadertest.ChangeSwitch("ac", func(record *grid.SwitchRecord) { record.From = "a3" }))
+	playTemporaryFault(f, "a3", leadertest.CompactionTime)
+	f.MoveByHand("a23", scenario.PositionOpen)
+	f.AdvanceTime(2 * time.Second)
+	f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectOutages("a3:held a4:held x:inseparable")
+	f.ReplaceFuse("a23")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectOutages("")
+}
+
 func TestRestartKeepsAnUnheardZoneListed(t *testing.T) {
 	f := leadertest.StartFixture(t)
 	f.CutRadio("a34", "ab", "ac")

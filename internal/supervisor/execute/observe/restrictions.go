@@ -91,7 +91,7 @@ func (o *Observer) reinstateFaults(sw grid.SwitchIndex) {
 		record := o.Draft.Segment(segment)
 		if record.AssumedSupplyMs > record.RepairedMs && (record.Dead || hasOnlyMarkedSupply(segment)) &&
 			o.StampLogTime() < term.FromMS(record.AssumedSupplyMs)+maxMarkDelay &&
-			!o.hasPassedMeasuredSupply(sw, joined, record.AssumedSupplyMs) {
+			!o.hasPassedMeasuredSupply(sw, joined, record.AssumedSupplyMs) && !o.hasSharedMeasuredSupply(sw, segment) {
 			o.markInZone(segment)
 		}
 	}
@@ -118,6 +118,16 @@ func (o *Observer) hasPassedMeasuredSupply(sw grid.SwitchIndex, segments []grid.
 			e.HasLastingSupplySince(sensor, term.FromMS(sinceMS)) &&
 			!o.mayBypass(e, sensor, func(other grid.SwitchIndex, _ grid.SegmentIndex) bool { return other == sw })
 	})
+}
+
+// hasSharedMeasuredSupply reports a segment of an ordinary lateral whose anchor has measured a lasting supply since the
+// assumed one. Whatever path that took, no open of sw, a switch of the trunk, kept it from the lateral.
+func (o *Observer) hasSharedMeasuredSupply(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	if !o.Draft.Laterals.Contains(segment) || o.Draft.Laterals.ContainsSwitch(&o.Model.Switches[sw]) {
+		return false
+	}
+	e, anchor := o.NewEstimate(), o.Draft.Laterals.GetAnchor(segment)
+	return e.IsMeasured(anchor) && e.HasLastingSupplySince(anchor, term.FromMS(o.Draft.Segment(segment).AssumedSupplyMs))
 }
 
 // mayBeClosedWithoutMark reports that sw may be closed, and that this position does not rest on a closed mark, which may precede its close.
