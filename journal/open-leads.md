@@ -49,7 +49,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - Seed 88200032 with `--with small-thresholds` never restores a segment after two faults and an order. Its case fails at `8cbb2449` too.
 - Over DNP3, a dip of the source within 1.5 s of a fault left healthy load dead on about half of 25 feeders. Only [one narrow cause](bugs/early-flag-ends-adapter-history.md) was reproduced.
 - A DNP3 switch that jammed in mid-travel once gave an `applied` plan. In two restorations on real processes with such a jam, the plan stayed `running`.
-- At `12167bee`, with `--ordinary --practices --devices dnp3`, a blown fuse is not listed in the seeds 57000200, 57000284 and 57000378. Seed 57000099 raises a verdict with no observation, 57000511 underestimates a cold load, and in 57000061 the plant refutes a `merged_flag` history. None is traced.
+- At `12167bee`, with `--ordinary --practices --devices dnp3`, a blown fuse is not listed in seed 57000284. Seed 57000099 raises a verdict with no observation, 57000511 underestimates a cold load, and in 57000061 the plant refutes a `merged_flag` history. None is traced.
 - Near `31fcfeef`, with `--ordinary --practices --devices dnp3`, a correction in seed 20033 withdraws a true interruption of 15 s. It is not traced.
 - With `--ordinary --practices --with fuses,tags,reclosing`, seed 610000413 ends 5% above a feeder's rating with no alarm. The controller of its breaker, the only meter there, is down.
 - The full `ice-days` of seed 1 had 13 wrong answers. Its first 50,000 s have eight: two live laterals, `f3-b98` and `f33-b107`, that are listed as faulted after a reclosing sequence, and six segments of `f41` whose interruption of 0.8 s lasts 8 s. In its short form, a lateral incident once omitted the fuse that had blown.

@@ -346,7 +346,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [large-sense-time-accepted](large-sense-time-accepted.md) | Settings that cannot work were accepted |
 | [latched-entry-with-missed-exit](latched-entry-with-missed-exit.md) | One latched flag and a missed exit cleared a fault |
 | [late-answers](late-answers.md) | Plans that were shown late or as failed, and versions that fell |
-| [late-exits-unlist-blown-fuse](late-exits-unlist-blown-fuse.md) | A late report of another fault takes a blown fuse off the outages |
+| [late-exits-unlist-blown-fuse](late-exits-unlist-blown-fuse.md) | A late report of another fault took a blown fuse off the outages |
 | [late-false-flag-explains-outage](late-false-flag-explains-outage.md) | A late false flag explained an outage after a good mark |
 | [late-fuse-report-voids-repair](late-fuse-report-voids-repair.md) | A fuse that was replaced during a radio outage stranded its zone |
 | [late-heartbeat-completes-move](late-heartbeat-completes-move.md) | The heartbeat that completed a move lowered a verdict, and was not logged |
@@ -507,6 +507,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [open-in-first-dead-time-under-overload](open-in-first-dead-time-under-overload.md) | An overloaded leader opened a `start` switch in its breaker's first dead time |
 | [open-mark-after-tie-mark-hides-fault](open-mark-after-tie-mark-hides-fault.md) | An open mark after a tie mark hides a fault behind a silent indicator |
 | [open-mark-behind-unreported-close](open-mark-behind-unreported-close.md) | A fault after an unreported close counts as clear behind an open mark |
+| [open-mark-faults-laterals-after-temporary-fault](open-mark-faults-laterals-after-temporary-fault.md) | An open mark listed a healthy lateral as faulted, long after a temporary fault |
 | [open-mark-holds-no-unsensed-segment](open-mark-holds-no-unsensed-segment.md) | A marked open did not hold a segment with no sensor |
 | [open-of-unmarked-tie-before-election](open-of-unmarked-tie-before-election.md) | An open beside a close with no mark held nothing |
 | [open-with-empty-battery-is-not-held](open-with-empty-battery-is-not-held.md) | Automation closed a switch that a crew had opened while its battery was empty |
@@ -876,4 +877,5 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [witness-set-takes-absent-controllers](witness-set-takes-absent-controllers.md) | A model change made witnesses of controllers that were not installed |
 | [witness-with-failed-disk-is-kept](witness-with-failed-disk-is-kept.md) | A witness that answered but could not save was never replaced |
 | [witnesses-lose-disks-after-answering](witnesses-lose-disks-after-answering.md) | Three intact replicas never elected a leader |
+| [wrong-explanations-of-a-passage](wrong-explanations-of-a-passage.md) | A new cabinet or a tie in doubt invented a blown fuse, and an order hid one |
 | [zero-padded-id-releases-other-tag](zero-padded-id-releases-other-tag.md) | `tags release 010` released tag 8 |

@@ -25,9 +25,8 @@ A new leader with another wall clock logs the step only once two cabinets have a
 A step forward waits up to 3 s to be told from a suspend, and is lost if the model changes meanwhile (default seed 5812308).
 A correction would have to wait for a dated status, with a schedule that outlasts an election. That was not built. `TestSuspendOfTheReplicasShiftsNoInterruption` is expected to fail.
 
-## Open: `dnp3-trip-invents-blown-fuse` and `silent-sensor-lengthens-unsensed-outage`
+## Open: `silent-sensor-lengthens-unsensed-outage`
 
-Both were found last, and no fix was tried. Each has a case, whose name begins with `answer-`, that is expected to fail.
+Its case, whose name begins with `answer-`, is expected to fail.
 
-- The first is seed 20139 of `--ordinary --practices --devices dnp3`, with one fault. The zone before the tripped recloser gets a lateral incident. The cause is not traced.
-- In the second, a segment with no sensor stays logged as dead after a reclose until the silent controller of its zone reports. It follows the corrections of the zone's first sensed segment, which has none, so its 1.2 s stay 10.4 s.
+A segment with no sensor stays logged as dead after a reclose until the silent controller of its zone reports. It follows the corrections of the zone's first sensed segment, which has none, so its 1.2 s stay 10.4 s.

@@ -25,6 +25,8 @@ func listOtherTerminals(
 	return terminals
 }
 
+func getTerminals(s *timeline.Segment) []timeline.Terminal { return s.Terminals }
+
 // countExplanations counts the exits and the trips at c around the zone that conducts bounds. The current of a trip on
 // the supply side can leave through several switches, so the exits that came with a loss count at one switch only,
 // and not again if a switch inside the zone has tripped on them.
@@ -32,9 +34,10 @@ func listOtherTerminals(
 func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) bool, isOutlasted bool) (count int) {
 	l, maxSharedCount, innerTripCount := x.timeline, 0, 0
 	zone, _ := l.Walk(c.entry.GetNearSegment(), conducts)
-	for _, t := range listOtherTerminals(c, zone, func(s *timeline.Segment) []timeline.Terminal { return s.Terminals }) {
+	for _, t := range listOtherTerminals(c, zone, getTerminals) {
 		if t.Sighting != nil && t.Sighting.HasTripped &&
-			!l.IsBefore(timeline.NewLogInstant(t.Sighting.LogTime), c.moment) && !x.hasSupplyOutlasted(t, c) {
+			!l.IsBefore(timeline.NewLogInstant(t.Sighting.LogTime), c.moment) && !x.hasSupplyOutlasted(t, c) ||
+			x.startsWithTrip(t, c) {
 			count++
 			continue
 		}
@@ -59,6 +62,17 @@ func (x Examiner) countExplanations(c current, conducts func(timeline.Terminal) 
 		count, maxSharedCount = count+max(tripCount, exitCount)-sharedCount, max(maxSharedCount, sharedCount)
 	}
 	return count + max(0, maxSharedCount-innerTripCount)
+}
+
+// startsWithTrip reports that the record of t begins after a trip of its switch which may have cleared c.
+func (x Examiner) startsWithTrip(t timeline.Terminal, c current) bool {
+	l := x.timeline
+	if !x.mayHaveRestartedSince(t, c) || t.Events[0].Closed || t.Events[0].Cause != switchio.CauseProtection ||
+		t.ClosedUntil == 0 || l.IsBefore(timeline.NewLogInstant(t.ClosedUntil), c.moment) || l.IsSource(t.GetFarSegment()) {
+		return false
+	}
+	phase := t.GetOpposite().GetPhase(0)
+	return timeline.IsDeadPhase(phase) && !l.AreApart(l.DatePhase(l.GetSegment(t.GetFarSegment()), phase), c.moment, 0)
 }
 
 // mayPairWithOtherEntry reports that the exit of t at index came with a loss of voltage, and may belong to a passage
@@ -111,11 +125,11 @@ func (x Examiner) mayBeMarkedAfter(t timeline.Terminal, c current) bool {
 		!x.timeline.IsBefore(timeline.NewLogInstant(t.Sighting.LogTime), c.moment)
 }
 
-// isLoopContradicted reports that a mark of the switch of t closes a loop, and that a controller beyond it lost voltage
-// at c while the entry of c kept it. Either the mark preceded the close, or a switch between the two has cleared c. The
-// exits and trips beyond it may come from the other supply.
+// isLoopContradicted reports that a mark or an order of the switch of t closes a loop, and that a controller beyond it
+// lost voltage at c while the entry of c kept it. Either the switch was still open, or one between the two has cleared
+// c. The exits and trips beyond it may come from the other supply.
 func (x Examiner) isLoopContradicted(t timeline.Terminal, c current) bool {
-	if t.Device.Remote || t.Sighting == nil || !x.hasStayedLiveThrough(c.entry.GetNearSegment(), c) {
+	if t.Device.Remote || t.Sighting == nil && !t.IsUnsettled || !x.hasStayedLiveThrough(c.entry.GetNearSegment(), c) {
 		return false
 	}
 	_, hasOtherSupply := x.timeline.Walk(t.GetFarSegment(), func(other timeline.Terminal) bool {
@@ -173,13 +187,30 @@ func (x Examiner) mayHaveCleared(t timeline.Terminal, c current) bool {
 		!slices.ContainsFunc(cutOff, func(s *timeline.Segment) bool { return x.hasStayedLiveThrough(s.Index, c) })
 }
 
-// markBlownCandidate sets HasBlown for a fuse that is the only candidate, or the only one behind which a controller
-// lost voltage at c more often than the entry of c did. A trip above the entry causes a loss behind every candidate.
-func (x Examiner) markBlownCandidate(candidates []Candidate, c current) {
+// mayHaveCrossedZone reports an undirected flag at c, around the zone that conducts bounds, that has a source on each
+// side. The current may then have left the zone, or never have entered it.
+func (x Examiner) mayHaveCrossedZone(c current, conducts func(timeline.Terminal) bool) bool {
+	l := x.timeline
+	zone, _ := l.Walk(c.entry.GetNearSegment(), conducts)
+	return slices.ContainsFunc(append(listOtherTerminals(c, zone, getTerminals), c.entry), func(t timeline.Terminal) bool {
+		for index := 1; index < len(t.Events); index++ {
+			if t.IsPassage(index) && !l.AreApart(l.DateEvent(t.Switch, index), c.moment, 0) &&
+				x.isEntry(t, index) && x.isEntry(t.GetOpposite(), index) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// markBlownCandidate sets HasBlown for a fuse that is the only candidate, unless mayHaveCrossed, or the only one behind
+// which a controller lost voltage at c more often than the entry of c did. A trip above the entry causes a loss behind
+// every candidate.
+func (x Examiner) markBlownCandidate(candidates []Candidate, c current, mayHaveCrossed bool) {
 	var only *Candidate
 	sharedCount := x.countLosses(x.timeline.GetSegment(c.entry.GetNearSegment()), c)
 	for index := range candidates {
-		if len(candidates) == 1 || x.countSensedLosses(candidates[index], c) > sharedCount {
+		if len(candidates) == 1 && !mayHaveCrossed || x.countSensedLosses(candidates[index], c) > sharedCount {
 			if only != nil {
 				return
 			}

@@ -99,26 +99,6 @@ func (x Examiner) ExaminePassages(sw grid.SwitchIndex, reportTime time.Duration)
 	return result
 }
 
-// IsPassageExplained reports that sw still holds the passage with a sequence number, and that the records now make no
-// incident of it.
-func (x Examiner) IsPassageExplained(sw grid.SwitchIndex, sequence uint64) bool {
-	s := x.timeline.GetSwitch(sw)
-	for _, burst := range listBursts(s, 0) {
-		if !slices.ContainsFunc(burst, func(index int) bool { return s.Events[index].Sequence == sequence }) {
-			continue
-		}
-		for _, entry := range []timeline.Terminal{{Switch: s, Side: grid.From}, {Switch: s, Side: grid.To}} {
-			entries := slices.DeleteFunc(slices.Clone(burst), func(index int) bool { return !x.isEntry(entry, index) })
-			if len(entries) > 0 && !x.timeline.IsSource(entry.GetNearSegment()) &&
-				slices.ContainsFunc(x.examineBurst(entry, entries), func(p Passage) bool { return p.Sequence == sequence }) {
-				return false
-			}
-		}
-		return true
-	}
-	return false
-}
-
 // examinedEntries holds the event indexes of the passages that cost one side of a switch no supply, and the sequence
 // numbers of those that are lateral incidents.
 type examinedEntries struct {
@@ -156,19 +136,33 @@ func (x Examiner) isEntry(t timeline.Terminal, index int) bool {
 		return t.IsEntry(index)
 	}
 	moment := x.timeline.DateEvent(t.Switch, index)
-	_, isFedFromFar := x.timeline.Walk(t.GetFarSegment(), func(other timeline.Terminal) bool {
-		return other.Switch != t.Switch &&
-			(x.mayHaveBeenClosed(other.Switch, moment) || x.mayBeUnmarkedSupply(other.Switch, moment))
-	})
-	return isFedFromFar
+	hasFarSource := func(side timeline.Terminal, countsLostCloses bool) bool {
+		_, hasSource := x.timeline.WalkUntilSource(side.GetFarSegment(), func(other timeline.Terminal) bool {
+			return other.Switch != t.Switch && (countsLostCloses || !x.isOpenButForLostClose(other.Switch, moment)) &&
+				(x.mayHaveBeenClosed(other.Switch, moment) || x.mayBeUnmarkedSupply(other.Switch, moment))
+		})
+		return hasSource
+	}
+	// No command closes a loop, so a lost one has supplied only a switch that has no other source.
+	return hasFarSource(t, false) || hasFarSource(t, true) && !hasFarSource(t.GetOpposite(), false)
+}
+
+// isOpenButForLostClose reports a tie that only a command in a lost log entry may have closed by moment. Every silent
+// tie is one after an unproved election.
+func (x Examiner) isOpenButForLostClose(s *timeline.Switch, moment timeline.Moment) bool {
+	return s.IsCloseInDoubt() && !s.Command.MayCloseByHand && !x.timeline.MayHaveJoined(s) && x.isRecordedOpen(s, moment)
 }
 
 // mayHaveBeenClosed is position.MayBeClosedAt for a moment that may precede the record of s. The log holds the last
 // time at which a controller's switch was closed, and after a downtime the clocks may order nothing.
 func (x Examiner) mayHaveBeenClosed(s *timeline.Switch, moment timeline.Moment) bool {
-	isOpenSince := s.Device.Remote && s.Device.NormallyOpen && !s.MayBeClosed() && !s.WasEverClosed() && s.Sighting == nil &&
+	return (s.MayBeClosed() || !x.isRecordedOpen(s, moment)) && position.MayBeClosedAt(x.timeline, s, moment)
+}
+
+// isRecordedOpen reports a tie with a controller that neither its record nor the log shows closed at moment or since.
+func (x Examiner) isRecordedOpen(s *timeline.Switch, moment timeline.Moment) bool {
+	return s.Device.Remote && s.Device.NormallyOpen && !s.WasEverClosed() && s.Sighting == nil &&
 		(s.ClosedUntil == 0 || x.timeline.IsBefore(timeline.NewLogInstant(s.ClosedUntil), moment))
-	return !isOpenSince && position.MayBeClosedAt(x.timeline, s, moment)
 }
 
 // isExit reports fault current that certainly left the segment of t.
@@ -185,7 +179,7 @@ func (x Examiner) listUnreportedControllers(s *timeline.Switch, index int) (unre
 	zone, _ := x.timeline.Walk(c.entry.GetNearSegment(), func(t timeline.Terminal) bool {
 		return t.Switch != s && t.MayBeClosed() && !x.hasIndicated(t, c)
 	})
-	for _, t := range listOtherTerminals(c, zone, func(s *timeline.Segment) []timeline.Terminal { return s.Terminals }) {
+	for _, t := range listOtherTerminals(c, zone, getTerminals) {
 		if t.Device.Remote && !x.timeline.IsCompleteBeyond(t.Switch, c.moment) {
 			unreported = append(unreported, t.Index)
 		}
@@ -271,7 +265,7 @@ func (x Examiner) examineBurst(entry timeline.Terminal, indexes []int) (passages
 			continue
 		}
 		if count == 1 {
-			x.markBlownCandidate(candidates, c)
+			x.markBlownCandidate(candidates, c, x.mayHaveCrossedZone(c, conducts))
 		}
 		for _, index := range cleared[:count] {
 			event := &entry.Events[index]
@@ -351,7 +345,16 @@ func isSuperseded(t timeline.Terminal, index int, indexes []int) bool {
 
 // hasIndicated reports that the switch of t had a good indicator at the time of c, and has recorded that time.
 func (x Examiner) hasIndicated(t timeline.Terminal, c current) bool {
-	return x.timeline.HadUsableIndicator(t.Switch, c.moment) && x.timeline.IsCompleteBeyond(t.Switch, c.moment)
+	return x.timeline.HadUsableIndicator(t.Switch, c.moment) && x.timeline.IsCompleteBeyond(t.Switch, c.moment) &&
+		!x.mayHaveRestartedSince(t, c)
+}
+
+// mayHaveRestartedSince reports that the record of t is that of a new cabinet, which may have started after c and holds
+// no current of that time. An adapter starts one when it cannot order its device's readings of a fault.
+func (x Examiner) mayHaveRestartedSince(t timeline.Terminal, c current) bool {
+	return len(t.Events) > 0 && t.Events[0].Sequence == 0 &&
+		!x.timeline.IsBefore(x.timeline.DateEvent(t.Switch, 0), c.moment) &&
+		len(x.listSimultaneousCurrents(t.Switch, c.moment)) == 0
 }
 
 // isPassageAtOpen reports that event index is fault current into the segment of t, sensed together with the start of

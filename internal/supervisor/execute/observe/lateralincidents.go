@@ -385,10 +385,11 @@ func (o *Observer) removeCandidate(sw grid.SwitchIndex, hasOpened bool) {
 				o.markUnsensedUnproved(segment)
 			}
 		}
-		isExplained := o.IsLogged(sw) && o.isExplainedByLateReport(incident)
-		incident.Candidates = slices.DeleteFunc(incident.Candidates, func(other *state.Candidate) bool {
-			return other == candidate || isExplained && other.State != state.CandidateOpened
-		})
+		incident.Candidates = slices.DeleteFunc(incident.Candidates,
+			func(other *state.Candidate) bool { return other == candidate })
+		if o.IsLogged(sw) {
+			o.reviseIncident(incident)
+		}
 		o.putIncident(incident)
 	}
 }

@@ -12,12 +12,32 @@ import (
 
 // This file revises a lateral incident by what its examination lacked: a silent controller's events, or a closed mark.
 
-// isExplainedByLateReport reports that the events now on record explain the passage of incident, and that no person
-// has found a candidate open.
-func (o *Observer) isExplainedByLateReport(incident *statepb.LateralIncident) bool {
+// reviseIncident removes the candidates of incident that no person has found open, and reports true, if the events now
+// on record explain its passage. If that depends on further reports, it awaits those. Only this term does,
+// so an election leaves the candidates listed.
+func (o *Observer) reviseIncident(incident *statepb.LateralIncident) bool {
 	sw := grid.SwitchIndex(incident.EntrySwitch)
-	return incident.EntryCabinet != 0 && o.Draft.Switch(sw).Cabinet == incident.EntryCabinet && !incident.Explained &&
-		o.NewEstimate().IsPassageExplained(sw, incident.EntrySequence)
+	if incident.EntryCabinet == 0 || o.Draft.Switch(sw).Cabinet != incident.EntryCabinet || incident.Explained {
+		return false
+	}
+	revision := o.NewEstimate().RevisePassage(sw, incident.EntrySequence)
+	if revision.IsExplained {
+		incident.Candidates = slices.DeleteFunc(incident.Candidates,
+			func(candidate *state.Candidate) bool { return candidate.State != state.CandidateOpened })
+	} else if inContact := slices.DeleteFunc(slices.Clone(revision.Awaited), o.Contacts.IsSilent); len(inContact) > 0 {
+		o.pollSensors(inContact)
+		o.revisions.Schedule(incident.Id, o.Now+inferenceInterval)
+	} else if len(revision.Awaited) > 0 {
+		o.revisions.Schedule(incident.Id, o.Now+5*inferenceInterval)
+	}
+	return revision.IsExplained
+}
+
+// resumeRevision repeats reviseIncident for the incident with id, if that is still open.
+func (o *Observer) resumeRevision(id uint64) {
+	if incident := o.Draft.GetLateralIncident(id).CloneVT(); incident != nil && o.reviseIncident(incident) {
+		o.putIncident(incident)
+	}
 }
 
 // holdsRevisablePassage reports that sw has flagged the passage of an incident with a silent controller among its

@@ -70,6 +70,8 @@ type Observer struct {
 	// passages holds the switches that fault current has passed and left live.
 	passages    term.Timers[grid.SwitchIndex]
 	unconfirmed unconfirmedSupplies
+	// revisions holds the ids of the lateral incidents whose revision awaits further reports.
+	revisions term.Timers[uint64]
 	// alignments holds the switches that lack an outage which a neighbour has recorded.
 	alignments term.Timers[grid.SwitchIndex]
 	// sags holds the breakers whose sag awaits its examination, and lastSags the latest such sag of each.
@@ -152,6 +154,7 @@ func (o *Observer) Step() []Outcome {
 	o.recheckUnconfirmed()
 	o.examineDueSwitches()
 	o.examineDuePassages()
+	o.revisions.RunDue(o.Now, term.NewCountBudget(maxPassagesPerStep), o.resumeRevision)
 	o.sags.RunDue(o.Now, nil, o.examineSag)
 	o.compactEvents()
 	o.compactOverflows()
@@ -170,7 +173,8 @@ func (o *Observer) NextDeadline() time.Duration {
 	}
 	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(),
 		o.unconfirmed.rechecks.GetDeadline(), o.openMarks.GetDeadline(), o.alignments.GetDeadline(),
-		o.dueSources.GetDeadline(), o.earlySources.GetDeadline(), o.sags.GetDeadline(), o.Judge.NextDeadline())
+		o.dueSources.GetDeadline(), o.earlySources.GetDeadline(), o.sags.GetDeadline(), o.revisions.GetDeadline(),
+		o.Judge.NextDeadline())
 }
 
 // noteChange follows new observations of sw.
