@@ -37,6 +37,8 @@ type uplink struct {
 	askedSequence   uint64
 	heartbeatAt     time.Duration
 	hasSagged       bool
+	// sagRepeatCount is the number of reports that have yet to carry fieldlink.FlagEarlierSag.
+	sagRepeatCount int
 	// probeGap goes into the next report, unless it is 0.
 	probeGap time.Duration
 
@@ -126,6 +128,25 @@ func (c *Controller) getUplinkDeadline() time.Duration {
 	return max(deadline, u.sampleAfter)
 }
 
+// maxSagRepeatCount is the number of reports that repeat a sag. Nothing acknowledges one, and at a breaker with no
+// indicator it is the only sign of a blown fuse.
+const maxSagRepeatCount = 2
+
+// takeSagFlag returns the flag of a sag for the next report, which has status. Only a switch that carries load
+// repeats it.
+func (u *uplink) takeSagFlag(status *fieldlink.Status) fieldlink.Flags {
+	switch {
+	case u.hasSagged:
+		u.hasSagged, u.sagRepeatCount = false, maxSagRepeatCount
+		return fieldlink.FlagSag
+	case u.sagRepeatCount > 0 && status.Closed && status.Live == [2]bool{true, true}:
+		u.sagRepeatCount--
+		return fieldlink.FlagEarlierSag
+	}
+	u.sagRepeatCount = 0
+	return 0
+}
+
 // sendReport sends at most one report, so that no two share a timestamp.
 func (c *Controller) sendReport(now time.Duration) {
 	u := &c.uplink
@@ -166,8 +187,8 @@ func (c *Controller) sendReport(now time.Duration) {
 			detourCount, isDetourReply = max(detourCount, 1), true
 		}
 	}
-	report.Flags |= fieldlink.FlagSag.If(u.hasSagged) | fieldlink.FlagProbeGap.If(u.probeGap != 0)
-	report.ProbeGap, u.probeGap, u.hasSagged = u.probeGap, 0, false
+	report.Flags |= u.takeSagFlag(&report.Status) | fieldlink.FlagProbeGap.If(u.probeGap != 0)
+	report.ProbeGap, u.probeGap = u.probeGap, 0
 	report.Route = u.schedule.Route
 	c.transmit(now, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report))
 	c.sendOverRoute(now, &report, replica)

@@ -73,7 +73,9 @@ func TestHeartbeatsAreCompactAndRotateOnlyOnceAnAnswerIsDue(t *testing.T) {
 	f.changeReading(func(r *switchio.Reading) { r.SagCount++ })
 	f.advanceTime(7 * testHeartbeat)
 	f.expectReplicas(1, 1, 1, 1, 1, 2, 0)
-	for index, expected := range []fieldlink.Flags{fieldlink.FlagSag, 0, 0, 0, fieldlink.FlagNeedsAnswer} {
+	for index, expected := range []fieldlink.Flags{
+		fieldlink.FlagSag, fieldlink.FlagEarlierSag, fieldlink.FlagEarlierSag, 0, fieldlink.FlagNeedsAnswer,
+	} {
 		if actual := f.statuses[index].Flags; actual != expected {
 			t.Errorf("heartbeat %d has flags %b, expected %b", index, actual, expected)
 		}

@@ -36,6 +36,7 @@ const (
 	flagKnowsHistories                      // on the wire only: GroupLeader carries a true KnowsHistories
 	flagHistory                             // on the wire only: GroupLeader carries a nonzero WitnessHistory
 	flagUnconditionalOpen                   // on the wire only: GroupCommand carries a true IsOpenUnconditional
+	FlagEarlierSag                          // one of the last few reports had FlagSag, and may have been lost
 
 	AllGroups = GroupWitness | GroupState | GroupCommand | GroupCurrent | GroupIdentity | GroupLeader | GroupGrant
 )

@@ -705,6 +705,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [series-fuses-strand-their-supply](series-fuses-strand-their-supply.md) | Two possible trips in series stranded the segment before them |
 | [settled-leads](settled-leads.md) | What became of the leads at `6ad9d68` |
 | [shared-loss-singles-out-manual-recloser](shared-loss-singles-out-manual-recloser.md) | A recloser with no controller counted as tripped, and its load as zero |
+| [shared-sag-unlists-blown-fuse](shared-sag-unlists-blown-fuse.md) | One lost datagram took a blown fuse off the outages |
 | [short-sequence-strands-load](short-sequence-strands-load.md) | A silent recloser with one or two shots stranded load |
 | [shown-faults-cleared](shown-faults-cleared.md) | Shown faults counted as clear |
 | [silence-across-marks-leaves-lateral-unproved](silence-across-marks-leaves-lateral-unproved.md) | Silence across both marks left a healthy lateral unproved |

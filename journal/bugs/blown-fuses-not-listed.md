@@ -12,4 +12,4 @@
 
 **Cost.** A replica that has just started lists every zone as `unobserved` until it hears one of its controllers. A recloser that fails to trip on a temporary fault, or a silent feeder's fault beside a breaker with no indicator, can raise a false fuse alarm.
 
-**Still open.** Two fuses that share one flag, and a sag whose only datagram is lost.
+**Still open.** Two fuses that share one flag. [A lost sag](shared-sag-unlists-blown-fuse.md) is now repeated.

@@ -301,7 +301,9 @@ func (t *Table) storeReport(now time.Duration, sw grid.SwitchIndex, report *fiel
 	if changes == fieldlink.GroupCurrent && t.model.Switches[sw].Heads == grid.None {
 		changes = 0
 	}
-	if device := &t.model.Switches[sw]; report.Flags.Has(fieldlink.FlagSag) && link.IsHeard() &&
+	hasNewSag := report.Flags.Has(fieldlink.FlagSag) ||
+		report.Flags.Has(fieldlink.FlagEarlierSag) && !link.Flags.Has(fieldlink.FlagSag|fieldlink.FlagEarlierSag)
+	if device := &t.model.Switches[sw]; hasNewSag && link.IsHeard() &&
 		device.Heads != grid.None && device.Indicator == grid.IndicatorNone {
 		link.BeforeSag = CurrentSample{link.SampledAfter, link.Status.CurrentA}
 		link.ChangeCount++

@@ -6,6 +6,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
@@ -80,6 +81,28 @@ func TestBlownFuseOfALighterPhaseIsListed(t *testing.T) {
 		f.PlayFault(bus)
 		f.AdvanceTime(leadertest.CompactionTime)
 		f.ExpectOutages(expected)
+	}
+}
+
+func TestBlownFuseIsListedOnceAfterTheReportOfItsSagIsLost(t *testing.T) {
+	for _, lostCount := range []int{0, 1, 2} {
+		f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a1", "x"), removeIndicator("a-cb"))
+		remainingCount := lostCount
+		f.DivertDatagram = func(datagram fieldlink.Datagram) bool {
+			flags, _, _ := fieldlink.PeekReport(fieldlink.PeekPayload(datagram.Data))
+			from, _, _ := fieldlink.ParseHeader(datagram.Data)
+			isLost := remainingCount > 0 && datagram.To.IsReplica() &&
+				from.Index() == int(f.Model.SwitchByID["a-cb"]) && flags.Has(fieldlink.FlagSag|fieldlink.FlagEarlierSag)
+			if isLost {
+				remainingCount--
+			}
+			return isLost
+		}
+		f.PlayFault("x")
+		f.AdvanceTime(leadertest.CompactionTime)
+		leadertest.ExpectEqual(t, "the number of reports left to lose", remainingCount, 0)
+		f.ExpectOutages("x:possible_trip")
+		leadertest.ExpectEqual(t, "the incident count", len(f.GetTerm().Draft.ListLateralIncidents()), 1)
 	}
 }
 

@@ -14,8 +14,8 @@ import (
 )
 
 // No passage shows a fuse that blows between a breaker with no indicator and the first switch that has one. A sag and a
-// drop in the breaker's current open its incident instead. One datagram carries the sag and may be lost, so safety does
-// not rest on it: the mark of such a fuse restricts its lateral in any case.
+// drop in the breaker's current open its incident instead. Three datagrams carry the sag and all may be lost, so safety
+// does not rest on it: the mark of such a fuse restricts its lateral in any case.
 
 // sag is one that a breaker sensed between the status before and the local time reportedAt.
 type sag struct {
