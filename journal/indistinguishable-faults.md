@@ -13,8 +13,7 @@ In the last case, the report is committed before the second test, and only its a
 Two more are defects.
 
 - `paused-leader-tests-located-fault`: a lossy radio delays the report of an entry until its controller counts as silent. A further wait of 2 s before such a test lowered the failures from 4 to 2 in 120 runs, and delayed every restoration beside a silent controller, so it was dropped.
-- `open-mark-unlists-tripped-manual-recloser`: a recloser with no controller trips, and the indicators locate the fault beyond the next controller, so no incident opens. An open mark between the two then explains the
-  loss of voltage, and the segment between the recloser and the mark shows as live. A fix must keep an inferred trip when a later mark gives another explanation.
+- `open-mark-unlists-tripped-manual-recloser` is [fixed](bugs/open-mark-unlists-tripped-manual-recloser.md).
 
 ## The two histories, played
 

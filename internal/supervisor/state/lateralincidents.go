@@ -157,6 +157,16 @@ func (s *State) ListSegmentsBehind(
 	walker *topology.Walker, candidate *Candidate, conducts func(grid.SwitchIndex) bool,
 ) []grid.SegmentIndex {
 	own := ConvertIndexes[grid.SegmentIndex](candidate.Segments)
+	if len(own) == 0 { // It has no suspect, and its open may still cut off either side.
+		isOtherClosed := func(sw grid.SwitchIndex) bool { return sw != grid.SwitchIndex(candidate.Switch) && s.IsClosed(sw) }
+		sides := s.Model.Switches[candidate.Switch].Segments
+		own = slices.DeleteFunc(sides[:], func(side grid.SegmentIndex) bool {
+			return s.Model.Segments[side].Source != grid.None || walker.FindSupplyPath(isOtherClosed, side) != nil
+		})
+		if len(own) == len(sides) {
+			return nil
+		}
+	}
 	return walker.WalkClosed(func(sw grid.SwitchIndex) bool {
 		// A tie leads to another supply.
 		return sw != grid.SwitchIndex(candidate.Switch) && s.IsClosed(sw) && !s.Model.Switches[sw].NormallyOpen &&

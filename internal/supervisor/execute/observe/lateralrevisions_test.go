@@ -144,3 +144,33 @@ func TestRestartKeepsAnUnheardZoneListed(t *testing.T) {
 	f.AdvanceTime(4 * time.Second)
 	f.ExpectOutages("a4:unobserved")
 }
+
+// startWithManualRecloser returns a1 (manual recloser) a2 (manual switch) a3 (controller) a4, with a fault on a4.
+func startWithManualRecloser(t *testing.T) *leadertest.Fixture {
+	f := leadertest.StartFixture(t, leadertest.MakeManual("a12", "recloser"), leadertest.RemoveController("a23"))
+	f.PlayFault("a4")
+	f.AdvanceTime(time.Second)
+	f.MoveByHand("a23", scenario.PositionOpen)
+	f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.AdvanceTime(leadertest.CompactionTime)
+	return f
+}
+
+func TestOpenMarkBelowATrippedManualRecloserKeepsItsLoadListed(t *testing.T) {
+	f := startWithManualRecloser(t)
+	f.ExpectOutages("a3:held a4:faulted a2:possible_trip")
+	f.RestartReplica()
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectOutages("a3:held a4:faulted a2:possible_trip")
+	f.ReplaceFuse("a12")
+	f.AdvanceTime(2 * leadertest.CompactionTime)
+	f.ExpectOutages("a3:held a4:faulted")
+}
+
+func TestOpenMarkOfATrippedManualRecloserLocatesNoFaultBehindIt(t *testing.T) {
+	f := startWithManualRecloser(t)
+	f.MarkPosition("a12", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectOutages("a2:held a3:held a4:faulted")
+	leadertest.ExpectEqual(t, "the incident count", len(f.GetTerm().Draft.ListLateralIncidents()), 0)
+}

@@ -102,6 +102,9 @@ func (o *Observer) listSideReadings(side grid.SegmentIndex) (readings []sideRead
 // examineOpenMark proves the open of sw if one of its sides was live while the other was dead. The reports of one
 // loss arrive in any order, so each of the two sensors must have kept its reading beyond the last change of both.
 func (o *Observer) examineOpenMark(sw grid.SwitchIndex) {
+	if !o.Draft.IsClosed(sw) {
+		o.recordTripAboveMark(sw)
+	}
 	if !o.Draft.IsOpenUnproved(sw) || o.Draft.IsUnsettled(sw) {
 		return
 	}
