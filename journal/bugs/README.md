@@ -710,6 +710,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [short-sequence-strands-load](short-sequence-strands-load.md) | A silent recloser with one or two shots stranded load |
 | [shown-faults-cleared](shown-faults-cleared.md) | Shown faults counted as clear |
 | [silence-across-marks-leaves-lateral-unproved](silence-across-marks-leaves-lateral-unproved.md) | Silence across both marks left a healthy lateral unproved |
+| [silence-after-upgrade-spreads-fault](silence-after-upgrade-spreads-fault.md) | Silence just after an upgrade made healthy segments faulted |
 | [silent-breaker-hides-overload](silent-breaker-hides-overload.md) | A silent breaker hid an overload |
 | [silent-breaker-trip-omits-first-segment](silent-breaker-trip-omits-first-segment.md) | The faulted first segment behind a silent breaker was not listed |
 | [silent-controller-at-closed-mark-strands-load](silent-controller-at-closed-mark-strands-load.md) | A controller that is silent at a closed mark strands load |

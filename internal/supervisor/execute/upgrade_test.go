@@ -129,3 +129,28 @@ func TestUpgradeFromACompactedLogOfFormat2KeepsARelease(t *testing.T) {
 		return nil
 	})
 }
+
+func TestSilenceAfterAnUpgradeSpreadsNoLocatedFault(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("ab"), leadertest.RemoveController("ac"))
+	f.SendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_DISABLED}, "")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.PlayFault("a2")
+	backup := takeBackupOfFormat(f, 2, func(*statepb.Segment) {})
+	snapshot, err := state.Decode(backup.Data)
+	f.CheckError(err)
+	for _, observation := range snapshot.Observations {
+		observation.Anchors = nil // Nothing dates the stored events, so they clear no segment.
+	}
+	backup.Data, err = snapshot.MarshalVT()
+	f.CheckError(err)
+	ids := []string{"a-cb", "a12", "a23", "a34"}
+	restoreRadio := f.CutRadio(ids...)
+	f.ReplaceCabinets(ids...)
+	f.RestoreBackup(backup)
+	f.AdvanceTime(leadertest.SettleTime)
+	restoreRadio()
+	f.AdvanceTime(leadertest.SettleTime)
+	for bus, isLocated := range map[string]bool{"a1": false, "a2": true, "a3": false, "a4": false} {
+		leadertest.ExpectEqual(t, "whether a fault is located in "+bus, f.GetVerdict(bus) >= estimate.InZone, isLocated)
+	}
+}

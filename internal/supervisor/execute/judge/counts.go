@@ -104,8 +104,9 @@ func (x *examination) isInSilentZoneWithEntry() bool {
 	isLocated, isExtended := false, false
 	for _, member := range joined {
 		if restriction := x.Draft.Segment(member).Restriction; member != x.segment {
-			isLocated = isLocated || restriction.GetCounted() == faulted
-			isExtended = isExtended || restriction.GetImposed() >= inZone
+			// Only an upgrade or a change of the model imposes faulted, for a fault that was located before it.
+			isLocated = isLocated || max(restriction.GetCounted(), restriction.GetImposed()) == faulted
+			isExtended = isExtended || restriction.GetImposed() == inZone
 		}
 	}
 	return (!isLocated || isExtended) && x.countPassages(zoneView{joinsSilent: true}).verdict >= inZone

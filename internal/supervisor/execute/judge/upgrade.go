@@ -75,7 +75,7 @@ func (j *Judge) convertFinding(segment grid.SegmentIndex) {
 	}
 	if j.Draft.HoldsKnownFault(segment) && finding == nil && !logged.Unpatrolled && !j.Draft.HasBlownItsFuse(segment) &&
 		len(j.Draft.FailedTestsOf(segment)) == 0 {
-		j.imposeSince(segment, inZone, logged.RepairedMs+1)
+		j.imposeSince(segment, faulted, logged.RepairedMs+1)
 	}
 }
 
