@@ -111,7 +111,8 @@ type Sighting struct {
 	// IsByCommand means that an open under load had been commanded.
 	IsByCommand bool
 	LogTime     time.Duration
-	// LastOpenAt is, for a mark, the LogTime of the sighting as open that it replaced, or 0.
+	// LastOpenAt is, for a mark, the LogTime of the sighting as open that it replaced, or 0. An open mark that
+	// replaced an open position with no sighting has its own.
 	LastOpenAt time.Duration
 	// IsUnexamined means, for a mark on an ordinary lateral, that a lateral incident from before it may be unreported.
 	IsUnexamined bool

@@ -6,6 +6,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 )
 
@@ -97,4 +98,16 @@ func TestFaultLocatedAfterATieMarkOutlastsItsNeighboursSupply(t *testing.T) {
 		p.AdvanceTime(500 * time.Millisecond)
 		leadertest.ExpectEqual(t, "whether a4 may have a line test", p.GetVerdict("a4").AllowsLineTest(), false)
 	}
+}
+
+func TestClosedMarkExtendsAFaultAfterAnOpenMarkOfAnOpenTie(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("ab"), leadertest.RemoveController("a23"))
+	f.MoveByHand("ab", scenario.PositionClosed)
+	f.MoveByHand("a23", scenario.PositionOpen)
+	f.PlayFault("a4")
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "the verdict of a4 with no mark", f.GetVerdict("a4"), estimate.Clear)
+	f.MarkPosition("ab", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.MarkPosition("ab", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	leadertest.ExpectEqual(t, "the verdict of a4", f.GetVerdict("a4"), estimate.InZone)
 }

@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
@@ -35,6 +36,9 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 	sighting := &statepb.Sighting{ByPerson: true, Unexamined: isLateral}
 	if !previous.Closed {
 		sighting.LastOpenMs = previous.Inferred.GetLogTimeMs()
+	}
+	if !previous.Closed && !isClosed && !isLateral && previous.Inferred == nil {
+		sighting.LastOpenMs = term.RoundUpMS(o.StampLogTime()) // 0 would state that sw has counted as closed until now.
 	}
 	if isClosed && !previous.Closed && !isLateral {
 		o.extendRestrictions(sw)

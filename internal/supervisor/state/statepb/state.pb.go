@@ -1272,7 +1272,7 @@ type Sighting struct {
 	StayedOpen bool `protobuf:"varint,3,opt,name=stayed_open,json=stayedOpen,proto3" json:"stayedOpen,omitempty"`
 	// An open under load had been commanded.
 	ByCommand bool `protobuf:"varint,70,opt,name=by_command,json=byCommand,proto3" json:"byCommand,omitempty"`
-	// For a mark: the log time of the sighting as open that it replaced, or 0.
+	// For a mark: the log time of the sighting as open that it replaced, or 0. An open mark that replaced an open position with no sighting has its own.
 	LastOpenMs uint64 `protobuf:"varint,71,opt,name=last_open_ms,json=lastOpenMs,proto3" json:"lastOpenMs,omitempty"`
 	// For a mark on an ordinary lateral: the controllers of its zone have yet to show whether fault current preceded it.
 	Unexamined bool `protobuf:"varint,72,opt,name=unexamined,proto3" json:"unexamined,omitempty"`
