@@ -58,7 +58,8 @@ func (r *reference) findReason(terminals []Terminal, isEnclosed bool) (reason Re
 	}
 	outer := r.sumFlows(terminals, outerZones)
 	trippers, isTraced := r.traceSupplies(terminals, true, outer.isBalanced(window))
-	switch {
+	// An entry beyond a switch with no indicator shows a supply path that the positions lack.
+	switch isTraced = isTraced && !own.hasEntry; {
 	case isTraced && len(trippers) == 0:
 		return NoReason, nil
 	case isTraced:

@@ -182,6 +182,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [empty-witnesses-count-toward-recovery](empty-witnesses-count-toward-recovery.md) | Witnesses with empty disks completed a recovery quorum |
 | [end-of-silence-clears-before-new-record](end-of-silence-clears-before-new-record.md) | The end of a silence cleared a segment before its new cabinet was logged |
 | [ended-attestation-stays-on-tag](ended-attestation-stays-on-tag.md) | A tag listed an attestation that a later mark had ended |
+| [entry-beyond-unindicated-switch](entry-beyond-unindicated-switch.md) | A fault was cleared if its current came from an unrecorded side, past a switch with no indicator |
 | [equipment-change-clears-fault](equipment-change-clears-fault.md) | A change of a switch's equipment cleared a fault |
 | [event-overflow-forgets-isolated-fault](event-overflow-forgets-isolated-fault.md) | An overflow of events erased a fault that the grants had isolated |
 | [exit-into-lateral-clears-trunk](exit-into-lateral-clears-trunk.md) | Current that ended at a lateral's fuse cleared a faulted trunk |

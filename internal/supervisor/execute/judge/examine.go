@@ -52,6 +52,8 @@ type examination struct {
 	isSettledUnjudged bool
 	// isSettledUncounted means that a supply, a line test or a repair report has settled an outage.
 	isSettledUncounted bool
+	// isNewlyLocated means that the logging of the result has raised the counted verdict to a located fault.
+	isNewlyLocated bool
 	// uncountedMS is the result of findUncountedOutage while some open mark is unproved.
 	uncountedMS uint64
 	// hasNewEvents means that an input has gained an event since the last examination, and hasNewMarks a mark.

@@ -274,6 +274,9 @@ func (j *Judge) Step() (changed []grid.SegmentIndex) {
 		}
 	}
 	for index := range results {
+		if results[index].isNewlyLocated {
+			j.reopenUnindicatedNeighbours(segments[index])
+		}
 		if results[index].isSettledUnjudged {
 			changed = append(changed, j.suspectUnreportedLaterals(segments[index])...)
 		}
@@ -364,7 +367,7 @@ func (j *Judge) recordExamination(x *examination) (hasChanged bool) {
 	}
 	j.WakeSegment(x.segment)
 	before, after := logged.Restriction, j.Draft.Segment(x.segment).Restriction
-	if before.GetCounted() < inZone && after.GetCounted() >= inZone {
+	if x.isNewlyLocated = before.GetCounted() < inZone && after.GetCounted() >= inZone; x.isNewlyLocated {
 		j.withdrawCloses(x.segment)
 	}
 	return max(before.GetCounted(), before.GetImposed()) != max(after.GetCounted(), after.GetImposed())

@@ -1,6 +1,7 @@
 package judge_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -37,4 +38,32 @@ func TestFaultOfASequenceMakesALateralBehindAnOpenMarkUnproved(t *testing.T) {
 	f.AdvanceTime(leadertest.CompactionTime)
 	f.ExpectDead("x")
 	leadertest.ExpectEqual(t, "the verdict of x", f.GetVerdict("x"), estimate.Unproved)
+}
+
+// The recloser a34 trips for a fault in a2, which a transfer with no marks supplies from feeder b.
+func TestLateEntryReopensTheZoneBeyondASwitchWithNoIndicator(t *testing.T) {
+	setIndicator := func(id string, indicator grid.Indicator) func(*grid.Network) {
+		return leadertest.ChangeSwitch(id, func(record *grid.SwitchRecord) { record.Indicator = indicator.String() })
+	}
+	for _, indicator := range []grid.Indicator{grid.IndicatorDirectional, grid.IndicatorNone} {
+		for _, delay := range []time.Duration{0, 1500 * time.Millisecond} {
+			t.Run(fmt.Sprintf("indicator %v, report delayed by %v", indicator, delay), func(t *testing.T) {
+				t.Parallel()
+				f := leadertest.StartFixture(t, leadertest.RemoveController("a12"), leadertest.RemoveController("ab"),
+					leadertest.AddRecloser, setIndicator("a34", indicator), setIndicator("a23", grid.IndicatorNone))
+				f.MoveByHand("ab", scenario.PositionClosed)
+				f.MoveByHand("a12", scenario.PositionOpen)
+				restoreRadio := f.CutRadio("a34")
+				f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})
+				f.AdvanceTime(delay)
+				restoreRadio()
+				f.AdvanceTime(leadertest.SettleTime)
+				for _, bus := range []string{"a2", "a3"} {
+					if verdict := f.GetVerdict(bus); verdict.AllowsLineTest() {
+						t.Errorf("the verdict of %s is %v, expected a located fault", bus, verdict)
+					}
+				}
+			})
+		}
+	}
 }
