@@ -99,6 +99,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [compaction-hides-lost-tag](compaction-hides-lost-tag.md) | A compaction hid the loss of a tag |
 | [compaction-loses-audit-entries](compaction-loses-audit-entries.md) | A kill just after a compaction lost entries of the audit log |
 | [compaction-revives-void-test](compaction-revives-void-test.md) | Compaction revives an unanswered test that had no supply |
+| [completed-order-extends-no-failed-test](completed-order-extends-no-failed-test.md) | A failed test omitted the segment beyond a silent tie that an order had closed |
 | [completed-order-leaves-section-unproved](completed-order-leaves-section-unproved.md) | A transfer that only an order's completion recorded left its section unproved |
 | [completed-order-leaves-silent-switch-open](completed-order-leaves-silent-switch-open.md) | A silent switch counted as open after an order had closed it |
 | [compressed-write-loses-its-reserve](compressed-write-loses-its-reserve.md) | Viewers' uploads blocked an operator's compressed write |

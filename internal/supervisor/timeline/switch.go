@@ -117,14 +117,15 @@ func (s *Switch) hasMissedSharedLoss() bool {
 	return len(s.Events) > 0 && s.Events[0].Live == [2]bool{}
 }
 
-// WasClosedByHand reports that the record of the switch holds a close by a person, or that a sighting shows it closed.
+// WasClosedByHand reports that the record of the switch holds a close by a person, that a sighting shows it closed,
+// or that a completed order has a close which it has not reported.
 func (s *Switch) WasClosedByHand() bool {
 	for index, event := range s.Events {
 		if s.IsMove(index) && event.Closed && event.Epoch == 0 && event.Cause != switchio.CauseReclose {
 			return true
 		}
 	}
-	return s.Sighting != nil && s.Sighting.IsClosed
+	return s.Sighting != nil && s.Sighting.IsClosed || s.Command != nil && s.Command.MayCloseByHand
 }
 
 // WasEverClosed reports that one of the events shows the switch closed.

@@ -6,6 +6,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -41,4 +42,24 @@ func TestZoneIsRestoredAfterOrdersThatWereOnlyCompleted(t *testing.T) {
 	if err := checkPickupAfterOrders(t, false); err != nil {
 		t.Error(err)
 	}
+}
+
+// A crew closes the silent tie ab under an order, so the shots of a34 also reach b1.
+func TestCompletedOrderExtendsAnEarlierFailedTest(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.ChangeSwitch("a34", func(record *grid.SwitchRecord) {
+		record.Kind, record.RecloseS = "recloser", []float64{12}
+	}))
+	f.OpenSwitch("b-cb")
+	orderID := f.OpenOrder("close ab")
+	f.CutRadio("ab")
+	removeFault := f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})
+	f.AdvanceTime(time.Second)
+	removeFault()
+	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "b1"})
+	f.MoveByHand("ab", scenario.PositionClosed)
+	f.WaitUntil(func() bool { return f.CountRecords(leadertest.IsFailedTest) > 0 })
+	f.AdvanceTime(time.Second)
+	f.CompleteOrder(orderID)
+	isSuspect := f.GetTerm().NewEstimate().IsSuspect(f.Model.GetSegmentOfBus("b1"))
+	leadertest.ExpectEqual(t, "whether b1 is a suspect", isSuspect, true)
 }
