@@ -167,6 +167,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [early-mark-erases-unproved-verdict](early-mark-erases-unproved-verdict.md) | An early closed mark erases an unproved verdict |
 | [early-open-mark-exposes-next-zone-tag](early-open-mark-exposes-next-zone-tag.md) | After an early open mark, automation energized a tag behind the next controller |
 | [early-open-mark-hides-blown-fuse](early-open-mark-hides-blown-fuse.md) | Two marks of a fuse left its fault unlisted |
+| [early-open-mark-hides-second-entry](early-open-mark-hides-second-entry.md) | An early open mark let one exit balance two entries, and a breaker closed onto the fault |
 | [early-open-mark-of-fuse-clears-fault](early-open-mark-of-fuse-clears-fault.md) | A fault behind an early open mark counted as clear |
 | [early-open-mark-overloads-backup](early-open-mark-overloads-backup.md) | A close after an early open mark overloaded a feeder, or could energize a fault |
 | [early-open-mark-shows-live-lateral-dead](early-open-mark-shows-live-lateral-dead.md) | A live lateral was called dead after an early open mark |

@@ -68,10 +68,10 @@ func (v zoneView) examineFarSide(sw grid.SwitchIndex, far grid.SegmentIndex) (is
 
 // walkFarSide is examineFarSide without a tree.
 func (v zoneView) walkFarSide(sw grid.SwitchIndex, far grid.SegmentIndex) (isSupplied, isProtected bool) {
-	isProtected = v.hasLaterals(far)
+	isProtected = v.mayFeedFuse(far)
 	isSupplied = v.Walker.WalkToSource(func(other grid.SwitchIndex, next grid.SegmentIndex) bool {
 		conducts := other != sw && !v.Draft.Laterals.Contains(next) && v.wasClosed(other)
-		isProtected = isProtected || conducts && (v.Model.Switches[other].IsProtective() || v.hasLaterals(next))
+		isProtected = isProtected || conducts && (v.Model.Switches[other].IsProtective() || v.mayFeedFuse(next))
 		return conducts
 	}, far).IsSupplied()
 	return isSupplied, isProtected
@@ -137,7 +137,7 @@ func (v zoneView) buildNodes(tree *closedTree, component topology.Component, clo
 		if nodes[index].entry = component.Parents[index]; index > 0 {
 			nodes[index].parent = tree.indexes.Get(v.Model.Switches[nodes[index].entry].Across(segment))
 		}
-		if v.hasLaterals(segment) {
+		if v.mayFeedFuse(segment) {
 			nodes[index].subtree.protectionCount++
 		}
 	}

@@ -3,8 +3,11 @@ package judge_test
 import (
 	"errors"
 	"testing"
+	"time"
 
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 // playEarlyMarkCase plays text, which must leave a2 dead and a2-a3 marked closed but open. The crew then
@@ -57,4 +60,15 @@ func TestEarlyClosedMarkKeepsAnUnprovedVerdict(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The fuse a23 is marked open while it is closed. It blows for a fault in a3 just before the breaker trips for one in a1.
+func TestExitTowardAnUnprovedOpenMarkBalancesOnlyOneEntry(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.MakeManual("a23", "recloser"), leadertest.RemoveLineTests)
+	f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3"})
+	f.AdvanceTime(20 * time.Millisecond)
+	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a1"})
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "the number of moves of a-cb", f.CountMovesOf("a-cb"), 1)
 }

@@ -183,7 +183,7 @@ func (v zoneView) buildTerminal(
 		!slices.ContainsFunc(members, func(m member) bool { return m.segment == far.segment }) {
 		beyond := v.listMembers(far)
 		t.IsFarZoneUnfused = !slices.ContainsFunc(beyond, func(m member) bool {
-			return m.section != far.section || v.hasLaterals(m.segment)
+			return m.section != far.section || v.mayFeedFuse(m.segment)
 		})
 		var terminals []evidence.Terminal
 		t.ListBeyond = func() []evidence.Terminal {
@@ -207,6 +207,13 @@ func (v zoneView) holdsLoss(t *evidence.Terminal) bool {
 
 func (r reader) hasLaterals(segment grid.SegmentIndex) bool {
 	return len(r.Draft.Laterals.ListSegments(segment)) > 0
+}
+
+// mayFeedFuse reports that segment may supply protection that no walk of the closed switches finds: an ordinary
+// lateral, or whatever lies beyond an open mark that may precede its open.
+func (r reader) mayFeedFuse(segment grid.SegmentIndex) bool {
+	return r.hasLaterals(segment) ||
+		r.Draft.HasUnprovedOpens() && slices.ContainsFunc(r.Model.Segments[segment].Switches, r.Draft.IsOpenUnproved)
 }
 
 // assignRoles sets until when sw may have brought a supply from far, and may have fed protection there.
