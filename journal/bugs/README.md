@@ -725,6 +725,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [silent-recloser-after-restart](silent-recloser-after-restart.md) | A later outage voided the proof of a silent recloser's trip |
 | [silent-sensor-lets-mark-erase-fault](silent-sensor-lets-mark-erase-fault.md) | An early closed mark erased a fault whose sensor was silent |
 | [silent-tie-delays-isolation](silent-tie-delays-isolation.md) | A silent tie delayed isolation by the longest sequence in the network |
+| [silent-tie-invents-trip](silent-tie-invents-trip.md) | Current that left through a silent tie proved a trip of a silent recloser |
 | [simulated-collapse-ends-at-tie](simulated-collapse-ends-at-tie.md) | A simulated tie showed voltage on a collapsed segment |
 | [slow-disk-schedule-delays-result](slow-disk-schedule-delays-result.md) | A command's result came 5 s late after the disks had recovered |
 | [slow-link-never-gets-list](slow-link-never-gets-list.md) | An answer that took over 2 s never arrived |

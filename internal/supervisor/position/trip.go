@@ -58,7 +58,8 @@ func isOnlyProtection(l *timeline.Timeline, entry, supply timeline.Terminal, at 
 		if slices.ContainsFunc(member.Terminals, func(t timeline.Terminal) bool {
 			mayHaveTripped := t.Switch != supply.Switch && t.Device.IsProtective() && t.IsKnownClosed() &&
 				!l.IsCompleteBeyond(t.Switch, at)
-			return t.Switch != entry.Switch && (mayHaveTripped || t.Command != nil || !isUnmovedSince(l, t.Switch, at))
+			return t.Switch != entry.Switch && (mayHaveTripped || t.Command != nil || !isUnmovedSince(l, t.Switch, at) ||
+				!slices.Contains(region, l.GetSegment(t.GetFarSegment())) && mayHaveLeftThrough(l, t, at))
 		}) {
 			return false
 		}
@@ -68,5 +69,29 @@ func isOnlyProtection(l *timeline.Timeline, entry, supply timeline.Terminal, at 
 	})
 	return !hasSource && !slices.ContainsFunc(cutOff, func(s *timeline.Segment) bool {
 		return timeline.IsLivePhase(s.Phase) && l.IsKnownBeyond(s, at)
+	})
+}
+
+// mayHaveLeftThrough reports that the switch of t, which is recorded as open, has not reported the moment at, and that
+// a switch beyond it has sensed fault current then, or may yet report that. A crew may have closed it, unless its far
+// side lacks the supply that such a close would have left there.
+func mayHaveLeftThrough(l *timeline.Timeline, t timeline.Terminal, at timeline.Moment) bool {
+	if !t.Device.Remote || l.IsSource(t.GetFarSegment()) || l.IsCompleteBeyond(t.Switch, at) {
+		return false
+	}
+	if far := l.GetSegment(t.GetFarSegment()); timeline.IsDeadPhase(far.Phase) && l.IsKnownBeyond(far, at) {
+		return false
+	}
+	beyond, _ := l.Walk(t.GetFarSegment(), func(other timeline.Terminal) bool { return other.IsKnownClosed() })
+	return slices.ContainsFunc(beyond, func(member *timeline.Segment) bool {
+		return slices.ContainsFunc(member.Terminals, func(other timeline.Terminal) bool {
+			for index := range other.Events {
+				if (other.IsPassage(index) || other.IsTrip(index)) &&
+					!l.AreApart(l.DateEvent(other.Switch, index), at, l.Settings.MaxTripTime) {
+					return true
+				}
+			}
+			return !other.IsSilent && !l.IsCompleteBeyond(other.Switch, at)
+		})
 	})
 }

@@ -6,6 +6,8 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 func TestEarlyMarkKeepsAFaultWhileItsOnlySensorIsSilent(t *testing.T) {
@@ -36,5 +38,23 @@ func TestEarlyMarkKeepsAFaultWhileItsOnlySensorIsSilent(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// A crew closes the silent tie ab onto a fault in b2. Its current passes the silent recloser a34, and b12 clears it.
+func TestCurrentThroughASilentTieProvesNoTripOfASilentRecloser(t *testing.T) {
+	for faultBus, isClosed := range map[string]bool{"b2": true, "a4": false} {
+		f := leadertest.StartFixture(t, leadertest.AddRecloser, leadertest.RemoveTieAC, func(network *grid.Network) {
+			network.Buses = append(network.Buses, grid.BusRecord{ID: "b2", KW: 100})
+			network.Switches = append(network.Switches, grid.SwitchRecord{ID: "b12", Kind: "recloser", From: "b1", To: "b2"})
+		})
+		f.CutRadio("a34", "ab", "b-cb")
+		f.AdvanceTime(leadertest.SettleTime)
+		f.MoveByHand("b-cb", scenario.PositionOpen)
+		if f.PlayFault(faultBus); isClosed {
+			f.MoveByHand("ab", scenario.PositionClosed)
+		}
+		f.AdvanceTime(leadertest.SettleTime)
+		leadertest.ExpectEqual(t, "whether a34 is logged as closed after a fault in "+faultBus, f.GetSwitch("a34").Closed, isClosed)
 	}
 }
