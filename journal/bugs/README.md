@@ -256,6 +256,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [go-client-overwrites-key-header](go-client-overwrites-key-header.md) | The Go client replaced a key in the caller's header |
 | [good-mark-lets-late-flag-clear-fault](good-mark-lets-late-flag-clear-fault.md) | After a good mark, a late flag from the time of the bad mark cleared a fault |
 | [grant-cuts-pickup-short](grant-cuts-pickup-short.md) | Admission did not check a pickup that a grant's open cuts short |
+| [grant-opens-behind-relay](grant-opens-behind-relay.md) | The estimate excluded a grant's open behind a switch with no indicator |
 | [gross-load-collapse-blocks-source](gross-load-collapse-blocks-source.md) | A feeder that depends on its generation stopped restoration on its siblings |
 | [group-of-two-never-recovers](group-of-two-never-recovers.md) | A group of two elected no leader after one lost its disk |
 | [group-resize-disables-local-isolation](group-resize-disables-local-isolation.md) | A backup restored into a new cluster left local isolation off |

@@ -290,13 +290,20 @@ func mayIsolate(l *timeline.Timeline, t timeline.Terminal) bool {
 	return balance > 0
 }
 
-// hasLaterFarLoss reports that the far side of c, whose own side is dead, has lost voltage since.
+// hasLaterFarLoss reports that the far side of c, whose own side is dead, has lost voltage since. So may a segment of
+// the far zone that an unmarked open has left with its supply, and c relays that loss too.
 func hasLaterFarLoss(l *timeline.Timeline, c timeline.Terminal) bool {
-	if l.IsSource(c.GetFarSegment()) {
+	if l.IsSource(c.GetFarSegment()) || !timeline.IsDeadPhase(l.GetSegment(c.GetFarSegment()).Phase) {
 		return false
 	}
-	near, far := l.GetSegment(c.GetNearSegment()), l.GetSegment(c.GetFarSegment())
-	return timeline.IsDeadPhase(far.Phase) && l.IsBefore(l.DatePhase(near, near.Phase), l.DatePhase(far, far.Phase))
+	near := l.GetSegment(c.GetNearSegment())
+	zone, _ := l.Walk(c.GetFarSegment(), func(t timeline.Terminal) bool {
+		return t.Switch != c.Switch && (isManualJoint(t) || t.Device.Indicator == grid.IndicatorNone && t.MayBeClosed())
+	})
+	return slices.ContainsFunc(zone, func(far *timeline.Segment) bool {
+		return timeline.IsLivePhase(far.Phase) ||
+			timeline.IsDeadPhase(far.Phase) && l.IsBefore(l.DatePhase(near, near.Phase), l.DatePhase(far, far.Phase))
+	})
 }
 
 // lacksLaterLoss reports that the record of c, on another segment than t, may end before the latest loss of t,
