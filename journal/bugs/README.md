@@ -745,6 +745,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [stalled-requests-block-all-writes](stalled-requests-block-all-writes.md) | Stalled requests never timed out, and blocked every write |
 | [standby-breakers](standby-breakers.md) | A feeder with no segment ignored its mode, and crashed the leader |
 | [standby-transformer-skews-powerflow](standby-transformer-skews-powerflow.md) | A dead standby transformer changed the load flow |
+| [start-open-behind-open-by-hand](start-open-behind-open-by-hand.md) | A `start` switch opened in a first dead time, behind an open by hand |
 | [start-open-behind-unsupplied-recloser](start-open-behind-unsupplied-recloser.md) | A `start` switch opens in the first dead time of a recloser that has lost its supply |
 | [start-switch-opens-in-unreported-sequence](start-switch-opens-in-unreported-sequence.md) | A `start` switch opened in a first dead time that the leader had not seen |
 | [stopped-clock](stopped-clock.md) | Proving a read with no clock, and correcting a clock that was suspended |

@@ -28,12 +28,18 @@ func (r *Releaser) listUncertainTies(sw grid.SwitchIndex) (ties []uncertainTie) 
 	r.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		device, isClosed := &r.Model.Switches[other], r.Draft.IsClosed(other)
 		if !isClosed && !r.Draft.Laterals.ContainsSwitch(device) &&
-			(!device.Remote || r.mayHaveUnreportedClose(other, far)) {
+			(!device.Remote || r.isDeadAndOpenedByHand(other) || r.mayHaveUnreportedClose(other, far)) {
 			ties = append(ties, uncertainTie{other, far})
 		}
 		return isClosed && r.Draft.IsDead(far) && !r.Draft.Laterals.Contains(far)
 	}, r.Model.Switches[sw].Segments[grid.From])
 	return ties
+}
+
+// isDeadAndOpenedByHand reports a switch whose crew may close it again before a shot, with no change of any voltage.
+func (r *Releaser) isDeadAndOpenedByHand(sw grid.SwitchIndex) bool {
+	record := r.Draft.Switch(sw)
+	return record.Held && !record.HeldByOperator && r.IsDeadSwitch(sw)
 }
 
 // mayHaveUnreportedClose reports that the record of sw, which is open between a dead segment and far, lacks the last
