@@ -91,3 +91,8 @@ func (l *Layout) ListFusesAbove(segment grid.SegmentIndex) (fuses []grid.SwitchI
 	}
 	return fuses
 }
+
+// HasControllerOnTrunk reports that a controller of the boundary of z touches the trunk of layout.
+func (z *Zone) HasControllerOnTrunk(layout *Layout) bool {
+	return slices.ContainsFunc(z.Boundary, func(t Terminal) bool { return slices.Contains(layout.Trunk, z.GetSegment(t)) })
+}

@@ -514,6 +514,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [open-mark-faults-laterals-after-temporary-fault](open-mark-faults-laterals-after-temporary-fault.md) | An open mark listed a healthy lateral as faulted, long after a temporary fault |
 | [open-mark-holds-no-unsensed-segment](open-mark-holds-no-unsensed-segment.md) | A marked open did not hold a segment with no sensor |
 | [open-mark-of-open-tie-hides-fault](open-mark-of-open-tie-hides-fault.md) | An open mark of an open tie kept a later closed mark from extending a fault |
+| [open-mark-makes-found-report-insufficient](open-mark-makes-found-report-insufficient.md) | After a marked open in a faulted zone, a found fault no longer restored it |
 | [open-mark-unlists-tripped-manual-recloser](open-mark-unlists-tripped-manual-recloser.md) | An open mark took the load behind a tripped manual recloser off the outages |
 | [open-of-unmarked-tie-before-election](open-of-unmarked-tie-before-election.md) | An open beside a close with no mark held nothing |
 | [open-with-empty-battery-is-not-held](open-with-empty-battery-is-not-held.md) | Automation closed a switch that a crew had opened while its battery was empty |

@@ -174,3 +174,25 @@ func TestOpenMarkOfATrippedManualRecloserLocatesNoFaultBehindIt(t *testing.T) {
 	f.ExpectOutages("a2:held a3:held a4:faulted")
 	leadertest.ExpectEqual(t, "the incident count", len(f.GetTerm().Draft.ListLateralIncidents()), 0)
 }
+
+func TestReportOfTheTrunkDecidesAboutItsLateralsAfterAMarkedOpen(t *testing.T) {
+	for finding, expected := range map[fenmarkv1.ReportRepairRequest_Finding]string{
+		fenmarkv1.ReportRepairRequest_FINDING_FOUND:         "",
+		fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND: "a2:inseparable a3:inseparable x:faulted y:faulted",
+	} {
+		f := leadertest.StartFixture(t, leadertest.RemoveLineTests, leadertest.RemoveController("a23"),
+			leadertest.AddLateralOfKindFuse("a2", "x"), leadertest.AddLateralOfKindFuse("a3", "y"))
+		removeFault := f.PlayFault("a3")
+		f.AdvanceTime(leadertest.SettleTime)
+		f.MoveByHand("a23", scenario.PositionOpen)
+		f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+		f.AdvanceTime(leadertest.SettleTime)
+		removeFault()
+		f.ReplaceFuse("a23")
+		f.AdvanceTime(leadertest.SettleTime)
+		f.ReportWithFinding(finding, "a3", "a2")
+		f.ReleaseHold("a3")
+		f.AdvanceTime(leadertest.SettleTime)
+		f.ExpectOutages(expected)
+	}
+}

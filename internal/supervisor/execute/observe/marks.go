@@ -150,7 +150,7 @@ func (o *Observer) suspectFusedSegments(sw grid.SwitchIndex) {
 			for _, segment := range layout.ListFusedSegments() {
 				// An ordinary lateral has no verdict of its own, so it shares every doubt about its anchor.
 				if record := o.Draft.Segment(segment); (isLocated || o.Draft.Laterals.GetAnchor(segment) == trunk) &&
-					beyond.Contains(segment) && record.Dead && record.Incident == o.Draft.Segment(trunk).Incident &&
+					beyond.Contains(segment) && !o.staysBehindSuspect(&beyond, segment) && record.Dead && record.Incident == o.Draft.Segment(trunk).Incident &&
 					(record.Condition != statepb.Condition_CONDITION_REPAIRED ||
 						record.RepairedMs < o.Draft.Segment(trunk).DeadBeforeMs) {
 					suspects = append(suspects, segment)
@@ -161,4 +161,18 @@ func (o *Observer) suspectFusedSegments(sw grid.SwitchIndex) {
 	for _, segment := range suspects {
 		o.markUnsensedUnproved(segment)
 	}
+}
+
+// staysBehindSuspect reports a segment of an ordinary lateral whose anchor is a suspect on the trunk of z, the zone that
+// a mark leaves it in. The report for that anchor then decides about the lateral, as it does with no mark.
+func (o *Observer) staysBehindSuspect(z *zone.Zone, segment grid.SegmentIndex) bool {
+	if !o.Draft.Laterals.Contains(segment) {
+		return false
+	}
+	anchor := o.Draft.Laterals.GetAnchor(segment)
+	if !z.Contains(anchor) || !o.Draft.IsDead(anchor) || o.NewEstimate().GetLoggedVerdict(anchor) < estimate.InZone {
+		return false
+	}
+	layout := z.BuildLayout(anchor)
+	return z.HasControllerOnTrunk(&layout)
 }

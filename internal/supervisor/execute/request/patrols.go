@@ -39,10 +39,7 @@ func (h *Handler) ListUnpatrolled(segments []grid.SegmentIndex, hasFoundFault bo
 		for _, member := range layout.Trunk {
 			isExamined[member] = true
 		}
-		isTrunk := slices.ContainsFunc(z.Boundary, func(terminal zone.Terminal) bool {
-			return slices.Contains(layout.Trunk, z.GetSegment(terminal))
-		})
-		if !isTrunk {
+		if !z.HasControllerOnTrunk(&layout) {
 			continue
 		}
 		outage := h.boundOutage(z.Segments)
