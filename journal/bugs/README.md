@@ -64,6 +64,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [breaker-cycles-during-return](breaker-cycles-during-return.md) | A return to normal repeated a close that had no supply |
 | [breaker-in-doubt-drops-picked-up-load](breaker-in-doubt-drops-picked-up-load.md) | A breaker in doubt made relief drop restored load |
 | [brief-supply-keeps-switch-held](brief-supply-keeps-switch-held.md) | A brief supply ended the hold of a segment, but not of its switch |
+| [brief-supply-leaves-unsensed-segment-held](brief-supply-leaves-unsensed-segment-held.md) | A brief supply left a segment with no sensor held |
 | [buffered-grpc-answer-loses-trailers](buffered-grpc-answer-loses-trailers.md) | A buffered gRPC answer lost its status |
 | [bus-filter-omits-possible-trip](bus-filter-omits-possible-trip.md) | The outages of one bus omitted a possible trip |
 | [bus-tie-load-is-not-counted](bus-tie-load-is-not-counted.md) | A pickup overloaded a source that supplied another source's bus |

@@ -43,7 +43,7 @@ func listOriginChanges(t *termView, finder *origin.Finder, dead, renewed []grid.
 		}
 		// A hold from an earlier format has no time.
 		return isOriginSettled(record) &&
-			(record.HeldMs == 0 || !finder.WasSuppliedAfter(segment, term.FromMS(record.HeldMs)))
+			(record.HeldMs == 0 || !wasSuppliedInHold(t, finder, segment))
 	})
 	for _, segment := range unsettled {
 		record, found := t.Draft.Segment(segment), finder.GetOrigin(segment)
@@ -78,6 +78,30 @@ func listOriginChanges(t *termView, finder *origin.Finder, dead, renewed []grid.
 		}
 	}
 	return changes
+}
+
+// wasSuppliedInHold reports a sensed supply of a dead segment that ended after its hold or its release began. One with
+// no sensor needs that of each nearest sensed segment that manual switches with no order and no later mark join to it.
+func wasSuppliedInHold(t *termView, finder *origin.Finder, segment grid.SegmentIndex) bool {
+	heldMS := t.Draft.Segment(segment).HeldMs
+	wasSupplied := func(member grid.SegmentIndex) bool { return finder.WasSuppliedAfter(member, term.FromMS(heldMS)) }
+	if hasRemoteSwitch(t.Model, segment) || t.Draft.Segment(segment).Origin == statepb.Origin_ORIGIN_RELEASED {
+		return wasSupplied(segment)
+	}
+	joined := t.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		device := &t.Model.Switches[sw]
+		return !hasRemoteSwitch(t.Model, device.Across(far)) && !device.IsProtective() && t.Draft.MustConduct(sw) &&
+			t.Draft.Switch(sw).Inferred.GetLogTimeMs() < heldMS
+	}, segment).Segments
+	return slices.ContainsFunc(joined, wasSupplied) && !slices.ContainsFunc(joined, func(member grid.SegmentIndex) bool {
+		return hasRemoteSwitch(t.Model, member) && !wasSupplied(member)
+	})
+}
+
+// hasRemoteSwitch reports that a switch of segment has a controller.
+func hasRemoteSwitch(model *grid.Model, segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(model.Segments[segment].Switches,
+		func(sw grid.SwitchIndex) bool { return model.Switches[sw].Remote })
 }
 
 // newOriginFinder returns the Finder of the draft. The segments in renewed have had supply since they were logged as
@@ -285,16 +309,11 @@ func (o *Observer) ReleaseSwitch(sw grid.SwitchIndex) {
 	o.WakeSwitch(sw)
 }
 
-// isSupplyProved reports that the switches of a held segment show its supply. If none has a controller, those of the held segments joined to it must, or else the marked positions.
+// isSupplyProved reports that the switches of a held segment show its supply. If none has a controller, those of a nearest held segment that is joined to it must, or else the marked positions.
 // Unless they have just reported the end of an outage, their records must reach beyond the start of the hold: a silent switch's record stays live.
 // No supply is proved through a switch that may have tripped.
 func isSupplyProved(t *termView, e *estimate.Estimate, segment grid.SegmentIndex, hasOutageEnded bool) bool {
-	hasSensor := func(member grid.SegmentIndex) bool {
-		return slices.ContainsFunc(
-			t.Model.Segments[member].Switches,
-			func(sw grid.SwitchIndex) bool { return t.Model.Switches[sw].Remote },
-		)
-	}
+	hasSensor := func(member grid.SegmentIndex) bool { return hasRemoteSwitch(t.Model, member) }
 	if !hasSensor(segment) {
 		isBehindCandidate := false
 		joined := t.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
@@ -303,7 +322,7 @@ func isSupplyProved(t *termView, e *estimate.Estimate, segment grid.SegmentIndex
 				isBehindCandidate = true
 				return false
 			}
-			return !t.Model.Switches[sw].Remote && t.Draft.IsClosed(sw) &&
+			return !hasSensor(t.Model.Switches[sw].Across(far)) && t.Draft.IsClosed(sw) &&
 				(t.Draft.Segment(far).Held || isHoldSuspended(t.Draft.Segment(far)))
 		}, segment).Segments
 		sensed := slices.DeleteFunc(joined, func(member grid.SegmentIndex) bool { return !hasSensor(member) })

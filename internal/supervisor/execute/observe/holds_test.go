@@ -291,3 +291,28 @@ func TestUnmarkedOpenProvesNoFuseOpen(t *testing.T) {
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectHeld("a2 a3 a4")
 }
+
+// No controller borders a4. Its hold ends with the brief supply of a3 only if a34 was certainly closed by then.
+func TestBriefSupplyEndsTheHoldOfAJoinedSegmentWithNoSensor(t *testing.T) {
+	for _, isCutOff := range []bool{false, true} {
+		f := leadertest.StartFixture(t, leadertest.RemoveController("a34"), leadertest.RemoveController("ab"),
+			leadertest.RemoveController("ac"))
+		f.MoveByHand("a-cb", scenario.PositionOpen)
+		f.PlayFault("a2")
+		if isCutOff {
+			f.MoveByHand("a34", scenario.PositionOpen)
+			f.MarkPosition("a34", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+		}
+		restoreRadio := f.CutRadio("a-cb", "a12", "a23")
+		f.MoveByHand("a-cb", scenario.PositionClosed)
+		restoreRadio()
+		f.AdvanceTime(leadertest.SettleTime)
+		if isCutOff {
+			f.MoveByHand("a34", scenario.PositionClosed)
+			f.MarkPosition("a34", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+			f.AdvanceTime(leadertest.SettleTime)
+		}
+		leadertest.ExpectEqual(t, "whether a3 is held", f.GetSegment("a3").Held, false)
+		leadertest.ExpectEqual(t, "whether a4 is held", f.GetSegment("a4").Held, isCutOff)
+	}
+}
