@@ -266,6 +266,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [hand-close-onto-located-fault-during-test](hand-close-onto-located-fault-during-test.md) | A close by hand just before a failed line test stranded a healthy segment |
 | [hand-close-passes-for-pickup](hand-close-passes-for-pickup.md) | A close by hand passed for a pickup, and its loop hid a fault |
 | [hand-close-trip-blames-wrong-segment](hand-close-trip-blames-wrong-segment.md) | A close by hand onto a fault placed it on the wrong side |
+| [hand-open-begins-record](hand-open-begins-record.md) | An open by hand at a new cabinet was not held |
 | [hand-open-racing-command-is-not-held](hand-open-racing-command-is-not-held.md) | Over DNP3, an open by hand that races an automatic open is not held |
 | [hand-open-widens-failed-test](hand-open-widens-failed-test.md) | A failed test counted as reaching segments behind an unmarked open |
 | [hand-open-with-silent-controller-backfed](hand-open-with-silent-controller-backfed.md) | An open by hand at a silent controller was backfed |

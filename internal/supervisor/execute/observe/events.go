@@ -125,7 +125,7 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 		o.Judge.NoteMove(sw, event.Closed, true)
 		o.logPosition(sw, event.Closed, o.attributeMove(sw, event.Closed, event.Cause))
 	}
-	if !event.Closed && event.Cause == switchio.CauseManual && event.Live == [2]bool{} {
+	if !event.Closed && event.Cause == switchio.CauseManual && (event.Live == [2]bool{} || o.beginsRecord(sw, event)) {
 		o.cutOffSwitches = append(o.cutOffSwitches, sw)
 	}
 	if !event.Closed && event.Cause == switchio.CauseProtection && o.Model.Switches[sw].HasReclosing() {
@@ -141,6 +141,12 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 	if !event.Closed && !isCommanded && o.UnprovedElection && o.Links.Link(sw).SampledAfter < o.Since+o.GetCloseDelay() {
 		o.markUnverified(sw)
 	}
+}
+
+// beginsRecord reports that event was sensed together with the first event of the record of sw, as in a new cabinet.
+// That record cannot show which loss of voltage came with it.
+func (o *Observer) beginsRecord(sw grid.SwitchIndex, event *switchio.Event) bool {
+	return event.Time-o.Draft.Observation(sw).Events[0].Time <= switchio.GetGroupWindow(o.Settings.SenseTime)
 }
 
 // setPosition logs a move that no event of sw shows.

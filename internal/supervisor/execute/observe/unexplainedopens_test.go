@@ -235,3 +235,13 @@ func TestNewLeaderWithNoStatusHoldsNoTrippedSegment(t *testing.T) {
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectHeld("")
 }
+
+func TestOpenByHandThatBeginsARecordIsHeld(t *testing.T) {
+	f := leadertest.StartFixture(t)
+	restoreRadio := f.CutRadio("a-cb", "a12", "a23", "a34", "ab", "ac")
+	f.ReplaceCabinets("a-cb")
+	f.MoveByHand("a-cb", scenario.PositionOpen)
+	restoreRadio()
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectHeld("a1 a2 a3 a4")
+}
