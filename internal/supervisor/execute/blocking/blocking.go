@@ -46,7 +46,7 @@ func (b *Blocker) Resume() {
 		return
 	}
 	var unverifiedUntilMS uint64
-	hasCommand := map[uint64]bool{}
+	settledTimes := map[uint64]time.Duration{}
 	for _, sw := range workers.SelectIndexes(b.Workers, len(b.Model.Switches), func(sw grid.SwitchIndex) bool {
 		record := b.Draft.Switch(sw)
 		return record.UnverifiedUntilMs != 0 || record.RecloseBlock != nil || record.Pending != nil ||
@@ -54,7 +54,7 @@ func (b *Blocker) Resume() {
 	}) {
 		unverifiedUntilMS = max(unverifiedUntilMS, b.Draft.Switch(sw).UnverifiedUntilMs)
 		if command := b.Draft.Switch(sw).Pending; command != nil {
-			hasCommand[command.Plan] = true
+			settledTimes[command.Plan] = max(settledTimes[command.Plan], b.GetSettledTime(sw))
 		}
 		if b.Links.Link(sw).Status.Equipment.OnBattery {
 			b.batteryTimers.Schedule(sw, b.Now)
@@ -70,7 +70,7 @@ func (b *Blocker) Resume() {
 		}
 	}
 	b.startVerificationWait(unverifiedUntilMS)
-	b.resumePlanBlocks(hasCommand)
+	b.resumePlanBlocks(settledTimes)
 	b.requireAllBlocks()
 }
 

@@ -58,16 +58,17 @@ func (b *Blocker) extendBlock(planID uint64, moved, recloser grid.SwitchIndex, s
 	b.planTimers.Schedule(planID, end)
 }
 
-// resumePlanBlocks sets the ends of the blocks that plans of earlier terms hold. hasCommand holds the plans with an
-// unresolved command. A finished plan with none moves no switch any more, but a close in a lost entry may rely on its block.
-func (b *Blocker) resumePlanBlocks(hasCommand map[uint64]bool) {
+// resumePlanBlocks sets the ends of the blocks that plans of earlier terms hold. settledTimes holds, by plan, when
+// its unresolved commands can no longer move a switch. Each later command requires its blocks again, but a close in a
+// lost entry may rely on these.
+func (b *Blocker) resumePlanBlocks(settledTimes map[uint64]time.Duration) {
 	for _, id := range slices.Sorted(maps.Keys(b.switchesByHolder)) {
 		if b.Draft.Tag(id) != nil || id >= loopHolderID {
 			continue
 		}
 		settleDelay := b.GetCloseDelay()
-		if b.Draft.ActivePlan(id) == nil && !hasCommand[id] && b.verificationEnd == 0 {
-			settleDelay = b.Settings.SenseTime
+		if b.verificationEnd == 0 {
+			settleDelay = max(b.Settings.SenseTime, settledTimes[id]-b.Now)
 		}
 		for _, recloser := range b.switchesByHolder[id] {
 			b.extendBlock(id, grid.None, recloser, settleDelay)

@@ -67,14 +67,16 @@ func TestResumeEndsTheBlockOfAFinishedPlan(t *testing.T) {
 	f.AdvanceTime(time.Second)
 	f.ExpectDead("a3")
 	f.ExpectBlocked("b-cb")
-	f.ApplyModelEdit(rateFeederC)
+	leadertest.ExpectEqual(t, "the refusal of the model", f.RequestModelEdit(rateFeederC), "")
 	f.AdvanceTime(8 * time.Second)
 	f.ExpectBlocked("")
 }
 
-func TestResumeKeepsTheBlockOfACloseUnderWay(t *testing.T) {
+func TestResumeKeepsTheBlockOnlyUntilItsCloseHasSettled(t *testing.T) {
 	f := startBlockedPickup(t, 10000)
-	f.ApplyModelEdit(rateFeederC)
+	leadertest.ExpectEqual(t, "the refusal of the model", f.RequestModelEdit(rateFeederC), "")
 	f.AdvanceTime(9 * time.Second)
 	f.ExpectBlocked("b-cb")
+	f.AdvanceTime(9 * time.Second)
+	f.ExpectBlocked("")
 }

@@ -14,6 +14,7 @@ type termServices interface {
 	FindInterrupted(sw grid.SwitchIndex) []grid.SegmentIndex
 	FindInterruptedWith(sw grid.SwitchIndex, isClosed func(grid.SwitchIndex) bool) []grid.SegmentIndex
 	GetCloseDelay() time.Duration
+	GetSettledTime(sw grid.SwitchIndex) time.Duration
 	GetTimeSinceSupply(segment grid.SegmentIndex) time.Duration
 	HasReclosing() bool
 	IsDeadSwitch(sw grid.SwitchIndex) bool
