@@ -119,3 +119,36 @@ func TestTakeoverFromACopyWithAReplacedManifestAsksEverySurvivor(t *testing.T) {
 	f.run("cp machine-2/manifest.json old-cluster/")
 	f.waitForOutput("fenmark admin takeover --dir old-cluster --dry-run", "would keep replicas [2 3]")
 }
+
+// The survivor cannot store the manifest, so the command ends with no confirmation, and the survivor then stops.
+func TestInterruptedTakeoverFailsLaterCommandsUntilItsSurvivorHasAnswered(t *testing.T) {
+	f := startField(t)
+	f.run("fenmark admin token add ana --role operator")
+	f.killReplicas(0, 1)
+	f.run("mv machine-2/manifest.json earlier.json; mkdir -p machine-2/manifest.json/obstacle")
+	f.expect("fenmark admin takeover --timeout 15s", 3, "may have begun")
+	f.killReplicas(2)
+	f.startReplica(0)
+	f.startReplica(1)
+	f.run("fenmark status --wait leader --timeout 60s")
+	f.expect("fenmark admin sync", 3, "replicas [2] may hold it", "interrupted-takeover.json")
+	f.expect("fenmark admin token revoke ana", 3, "2 of 3", "replicas [2] may hold it")
+	f.run("rm -r machine-2/manifest.json; mv earlier.json machine-2/manifest.json")
+	f.startReplica(2)
+	f.run("fenmark status --wait replicas --timeout 60s; fenmark admin sync; test ! -e cluster/interrupted-takeover.json")
+}
+
+func TestTakeoverNamesTheWayOutForASurvivorThatMissedTheAdministratorsToken(t *testing.T) {
+	f := startField(t)
+	f.killReplicas(2)
+	f.run("fenmark status --wait leader --timeout 60s; fenmark admin token add admin --role administrator")
+	f.killReplicas(0, 1)
+	f.startReplica(2)
+	f.waitForOutput("fenmark admin takeover --dry-run", "replica 2 cannot check the token")
+	f.expect("fenmark admin takeover", 3, "copy this directory's manifest.json")
+	f.killReplicas(2)
+	f.run("cp cluster/manifest.json machine-2/")
+	f.startReplica(2)
+	f.waitForOutput("fenmark admin takeover --dry-run", "would keep replicas [2]")
+	f.run("fenmark admin takeover", "Replicas [2] are now the cluster")
+}

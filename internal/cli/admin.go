@@ -68,7 +68,11 @@ func (f *clusterFlag) useSession(console *Console, use func(*adminSession) error
 		return err
 	}
 	defer func() { session.api.Close() }()
-	return use(session)
+	err = use(session)
+	if doubt := session.CheckTakeoverAttempt(); doubt != nil {
+		return errors.Join(err, doubt)
+	}
+	return err
 }
 
 // connect creates the session's client. An empty token selects that of the administrator's profile.

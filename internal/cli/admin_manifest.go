@@ -81,6 +81,9 @@ func (s *adminSession) reconcileManifest(ctx context.Context, discardsStaged boo
 			err = fmt.Errorf("%w. Run `fenmark admin sync --discard-staged`, then repeat every change that did not "+
 				"succeed from this directory", err)
 		}
+		if err == nil {
+			err = s.ResolveTakeoverAttempt(held)
+		}
 		if err != nil || s.Manifest == earlier {
 			return s.Manifest.PadManifests(held), fetchErr, err
 		}

@@ -93,10 +93,9 @@ func (s *adminSession) findSurvivors(ctx context.Context) (survivors []int, err 
 			"they wait for", survivors)
 	}
 	if !slices.ContainsFunc(survivors, func(index int) bool { return !s.Manifest.Replicas[index].VotesOnly }) {
-		return nil, fmt.Errorf(
-			"no takeover: no replica that can lead answers\n%w",
-			errors.Join(listFailures(statuses)...),
-		)
+		return nil, fmt.Errorf("no takeover: no replica that can lead answers. If one cannot check the token, it may "+
+			"have missed its creation: stop it, copy this directory's manifest.json into its own, and start it\n%w",
+			errors.Join(listFailures(statuses)...))
 	}
 	return survivors, nil
 }
@@ -204,7 +203,10 @@ func (s *adminSession) takeOver(ctx context.Context, survivors []int, log *clust
 	if err := s.deliverTakeover(ctx, survivors); err != nil {
 		return err
 	}
-	return errors.Join(s.AdoptManifest(s.Manifest), s.SaveModel(model))
+	if err := s.AdoptManifest(s.Manifest); err != nil {
+		return errors.Join(err, s.SaveModel(model))
+	}
+	return errors.Join(s.SaveModel(model), s.ResolveTakeoverAttempt(nil))
 }
 
 func (s *adminSession) uploadState(ctx context.Context, replica *client.Replica, data []byte) (err error) {

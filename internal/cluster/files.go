@@ -21,6 +21,8 @@ const (
 	pepperFile        = "field.key"
 	// stagedAdminFile holds the administrator's next token until a majority accepts it.
 	stagedAdminFile = "admin-next.token"
+	// takeoverAttemptFile names the survivors of a takeover until its outcome is known.
+	takeoverAttemptFile = "interrupted-takeover.json"
 	// takeoverFile holds the state of a takeover until the store has it.
 	takeoverFile     = "takeover.state"
 	stagingDirectory = "staging"

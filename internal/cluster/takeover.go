@@ -54,10 +54,14 @@ func HashState(state []byte) string { return fmt.Sprintf("%x", sha256.Sum256(sta
 
 // SignTakeover makes the directory's manifest one in which only survivors remain, and resume from log. It does
 // not store it, since a later command would deliver a stored one: call AdoptManifest once a survivor has it.
+// Until then CheckTakeoverAttempt fails.
 func (d *Directory) SignTakeover(survivors []int, log *Backup, now time.Time) error {
 	d.Manifest.foundGroup(survivors)
 	d.Manifest.Takeover = describeTakeover(d.Manifest.Takeover, log, now)
-	return d.signSuccessor(nil)
+	if err := d.signSuccessor(nil); err != nil {
+		return err
+	}
+	return d.saveTakeoverAttempt(survivors)
 }
 
 // describeTakeover returns the record of a cluster that resumes from log at the time now.

@@ -5,6 +5,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 
 | entry | bug |
 | --- | --- |
+| [abandoned-takeover-replaces-live-cluster](abandoned-takeover-replaces-live-cluster.md) | An interrupted takeover replaced the live cluster when its survivor restarted |
 | [abort-says-held-but-energizes](abort-says-held-but-energizes.md) | `plans abort` promised a hold that a released close defeated |
 | [aborted-return-closes-anyway](aborted-return-closes-anyway.md) | After an aborted return, a new plan closed the cancelled switch |
 | [absent-replica-hides-stalled-leader](absent-replica-hides-stalled-leader.md) | With a replica down, a leader that cannot commit keeps leading |
@@ -787,6 +788,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [tags-place-omits-ignored-attestation](tags-place-omits-ignored-attestation.md) | `tags place` dropped the warning that an attestation was ignored |
 | [takeover-hides-earlier-stop](takeover-hides-earlier-stop.md) | A restore or a takeover hid an operator's stop of closing |
 | [takeover-refused-after-reversal](takeover-refused-after-reversal.md) | A takeover was refused after an interrupted reversal of `set-group` |
+| [takeover-refuses-rotated-admin-token](takeover-refuses-rotated-admin-token.md) | A takeover named no way out if its survivor had missed a new administrator token |
 | [takeover-sends-uncommitted-closes](takeover-sends-uncommitted-closes.md) | A takeover sent closes that had never committed |
 | [takeover-skips-survivor-after-manifest-copy](takeover-skips-survivor-after-manifest-copy.md) | A takeover removed a survivor that held the newest log |
 | [takeover-strands-every-outage](takeover-strands-every-outage.md) | After a takeover, no outage on an ordinary fleet was restored without a line test |
