@@ -666,7 +666,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [restore-stops-isolation](restore-stops-isolation.md) | After a restore, no fault was isolated and no switch could be opened |
 | [restore-twice-reuses-tag-ids](restore-twice-reuses-tag-ids.md) | Two restores of one backup gave out the same ids |
 | [restore-with-new-cabinet-closes-opened-switch](restore-with-new-cabinet-closes-opened-switch.md) | After a restore with new cabinets, automation closed a switch that a person had opened |
-| [restore-with-silent-radios-stalls-leader](restore-with-silent-radios-stalls-leader.md) | A restore with silent radios stalls the leader |
+| [restore-with-silent-radios-stalls-leader](restore-with-silent-radios-stalls-leader.md) | A restore with silent radios stalled the leader |
 | [restored-repair-hides-later-fault](restored-repair-hides-later-fault.md) | A restored repair report hid a later fault |
 | [restored-segment-stays-listed-dead](restored-segment-stays-listed-dead.md) | A restored segment beside a blown fuse is listed as dead for about 40 s |
 | [restored-tag-not-enforced](restored-tag-not-enforced.md) | After a restore, a switch moved under a tag shown as confirmed |

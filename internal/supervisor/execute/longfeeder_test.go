@@ -11,7 +11,6 @@ import (
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/plan"
-	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 func addManyLaterals(bus string, count int) func(*grid.Network) {
@@ -92,34 +91,50 @@ func addFeederChain(count int) func(*grid.Network) {
 	}
 }
 
+// restoreBesideSilentFeeders restores a backup while a chain of feeders is dead. Its ties and every other breaker are
+// silent.
+func restoreBesideSilentFeeders(t *testing.T, feederCount int) *leadertest.Fixture {
+	f := leadertest.StartFixture(t, addFeederChain(feederCount))
+	backup := f.TakeBackup()
+	f.SetClosingStopped(true)
+	endLoss := f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
+	f.AdvanceTime(20 * time.Second)
+	endLoss()
+	for index := 1; index < feederCount; index++ {
+		if f.CutRadio(fmt.Sprintf("x%d-tie", index)); index%2 == 1 {
+			f.CutRadio(fmt.Sprintf("x%d-cb", index))
+		}
+	}
+	f.RestoreBackup(backup)
+	f.AdvanceTime(time.Minute)
+	return f
+}
+
 func TestAssumedTestsAfterARestoreAreLinearInTheSilentFeeders(t *testing.T) {
 	t.Parallel()
 	countMembers := func(feederCount int) (count int) {
-		f := leadertest.StartFixture(t, addFeederChain(feederCount))
-		backup := f.TakeBackup()
-		f.SetClosingStopped(true)
-		endLoss := f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"a"}})
-		f.AdvanceTime(20 * time.Second)
-		endLoss()
-		for index := 1; index < feederCount; index++ {
-			if f.CutRadio(fmt.Sprintf("x%d-tie", index)); index%2 == 1 {
-				f.CutRadio(fmt.Sprintf("x%d-cb", index))
-			}
-		}
-		f.RestoreBackup(backup)
-		f.AdvanceTime(time.Minute)
-		for _, segment := range f.GetTerm().Draft.DeadSegments() {
-			count += len(f.GetTerm().Draft.FailedTestsOf(segment))
+		draft := restoreBesideSilentFeeders(t, feederCount).GetTerm().Draft
+		for _, segment := range draft.DeadSegments() {
+			count += len(draft.FailedTestsOf(segment))
 		}
 		return count
 	}
-	knownbug.ExpectFailure(t, "restore-with-silent-radios-stalls-leader", func() error {
-		if few, many := countMembers(4), countMembers(12); many > 5*few {
-			return fmt.Errorf("the tests have %d members with 4 feeders and %d with 12, expected at most 5 times as many",
-				few, many)
+	if few, many := countMembers(4), countMembers(12); many > 5*few {
+		t.Errorf("the tests have %d members with 4 feeders and %d with 12, expected at most 5 times as many", few, many)
+	}
+}
+
+func TestSegmentsBeyondALimitedTestNeedALineTestUntilItsLastShot(t *testing.T) {
+	t.Parallel()
+	f := restoreBesideSilentFeeders(t, 12)
+	tests := f.GetTerm().Draft.FailedTestsOf(f.Model.GetSegmentOfBus("x11"))
+	leadertest.ExpectEqual(t, "the number of tests of x11", len(tests), 1)
+	for index := range 11 {
+		if record := f.GetSegment(fmt.Sprint("x", index)); !record.Dead || record.LostTestBeforeMs < tests[0].SettledMs {
+			t.Errorf("x%d has Dead %t and LostTestBeforeMs %d, expected true and at least %d",
+				index, record.Dead, record.LostTestBeforeMs, tests[0].SettledMs)
 		}
-		return nil
-	})
+	}
 }
 
 func TestOrderThatJoinsTooManyFeedersIsRefused(t *testing.T) {

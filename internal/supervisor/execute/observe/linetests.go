@@ -205,6 +205,7 @@ func (o *Observer) assumeShots(sw grid.SwitchIndex, target grid.SegmentIndex, re
 	if o.Times[target].LostAfter != state.Never {
 		test.ReleasedMs = uint64(max(0, o.Draft.LogTime(min(o.boundFirstShot(sw, target), o.Now))).Milliseconds())
 	}
+	o.limitAssumedExtent(test)
 	test.Assumed = true
 	test.Command = &statepb.Command{Cabinet: o.Draft.Switch(sw).Cabinet, TimeMs: uint64(recordEnd.Milliseconds())}
 	o.removeCoveredShots(sw, test)

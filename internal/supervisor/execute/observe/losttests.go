@@ -17,10 +17,56 @@ import (
 // Only a restore shows where the lost entries begin.
 func (o *Observer) AssumeLostTests(isRestore bool) {
 	beforeMS := term.RoundUpMS(o.StampLogTime() + max(0, o.Since+o.GetCloseDelay()-o.Now))
-	o.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.LostTestBeforeMs = beforeMS })
+	o.assumeLostTestInUnloggedOutages(beforeMS)
 	for _, segment := range o.Draft.DeadSegments() {
 		if o.assumeLostTest(segment, beforeMS); !isRestore {
 			o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.LostTestAfterMs = 0 })
+		}
+	}
+}
+
+// assumeLostTestInUnloggedOutages has startOutage call assumeLostTest for each outage that may precede beforeMS.
+func (o *Observer) assumeLostTestInUnloggedOutages(beforeMS uint64) {
+	if o.Draft.Policy().LostTestBeforeMs < beforeMS {
+		o.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.LostTestBeforeMs = beforeMS })
+	}
+}
+
+const (
+	// maxAssumedFeederCount bounds the extent of the test that is assumed for a silent recloser.
+	maxAssumedFeederCount = 8
+	// lostTestMarginMS lets the reclosers that fall silent together share one change of each record.
+	lostTestMarginMS = 10_000
+)
+
+// limitAssumedExtent ends a wide test at the unverified switches, and assumes a lost test in the segments beyond them.
+// After a restore, silent ties can join a whole outage, and each of its silent reclosers would need a test of all of it.
+func (o *Observer) limitAssumedExtent(test *statepb.FailedTest) {
+	extent, feeders := map[grid.SegmentIndex]bool{}, map[grid.FeederIndex]bool{}
+	for _, member := range test.Segments {
+		extent[grid.SegmentIndex(member)], feeders[o.Model.Segments[member].Feeder] = true, true
+	}
+	if len(feeders) <= maxAssumedFeederCount {
+		return
+	}
+	kept := o.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		record := o.Draft.Switch(sw)
+		return extent[far] && int32(sw) != test.Switch && (record.Closed || !record.Unverified)
+	}, grid.SegmentIndex(test.Segments[0])).Segments
+	for _, segment := range kept {
+		delete(extent, segment)
+	}
+	isKept := func(member int32) bool { return !extent[grid.SegmentIndex(member)] }
+	whole := test.Segments
+	test.Segments = nil
+	for _, member := range whole {
+		switch segment := grid.SegmentIndex(member); {
+		case isKept(member):
+			test.Segments = append(test.Segments, member)
+		case !o.Draft.IsDead(segment):
+			o.assumeLostTestInUnloggedOutages(test.SettledMs)
+		case o.Draft.Segment(segment).LostTestBeforeMs < test.SettledMs || o.revocableLostTests[segment]:
+			o.assumeLostTest(segment, test.SettledMs+lostTestMarginMS)
 		}
 	}
 }
