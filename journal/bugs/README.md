@@ -239,6 +239,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [forked-replica-blocks-proof](forked-replica-blocks-proof.md) | A forked replica that kept reporting ruled out another's recovery |
 | [full-remote-tie-hides-manual-supply](full-remote-tie-hides-manual-supply.md) | A remote tie with no headroom hid the advice for every other supply |
 | [fuse-behind-manual-switch-hides-fault](fuse-behind-manual-switch-hides-fault.md) | A fault behind a fuse is not located if the fuse's supply side has no sensor |
+| [fuse-beyond-unindicated-switch](fuse-beyond-unindicated-switch.md) | A fuse beyond a switch with no indicator was found blown up to 10 s late |
 | [fuse-blown-just-before-trip-stays-unlisted](fuse-blown-just-before-trip-stays-unlisted.md) | A fuse that blew just before a trip stayed unlisted |
 | [fuse-mark-blames-upstream-segments](fuse-mark-blames-upstream-segments.md) | Marking a blown fuse open on a dead feeder placed the fault upstream |
 | [fuse-mark-discards-repair-report](fuse-mark-discards-repair-report.md) | Marking a blown fuse open discarded an earlier repair report |

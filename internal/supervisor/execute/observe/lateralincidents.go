@@ -44,7 +44,8 @@ func (o *Observer) schedulePassages(sw grid.SwitchIndex) {
 		} else if zone.IsFuse(device) {
 			delay = 0
 		}
-		return !device.Remote && !o.Draft.Laterals.Contains(far) && o.Draft.IsClosed(other)
+		isUnindicated := !device.Remote || device.Indicator == grid.IndicatorNone
+		return isUnindicated && !o.Draft.Laterals.Contains(far) && o.Draft.IsClosed(other)
 	}, o.Model.Switches[sw].Segments[:]...)
 	o.passages.Schedule(sw, o.Now+delay)
 }
