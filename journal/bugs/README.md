@@ -399,6 +399,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [load-draws](load-draws.md) | What the fuzzer's new load draws found |
 | [load-increase-fitted-to-one-segment](load-increase-fitted-to-one-segment.md) | A feeder's load increase was credited to one segment |
 | [local-breaker-strands-load-after-source-return](local-breaker-strands-load-after-source-return.md) | A breaker in local mode leaves load dead after its source returns |
+| [located-fault-covers-unindicated-zone](located-fault-covers-unindicated-zone.md) | A line test met a fault that was located in the same zone |
 | [lockout-by-hand-is-not-held](lockout-by-hand-is-not-held.md) | Automation closed a recloser that a crew had locked out by hand |
 | [logged-anchor-weaker-than-status](logged-anchor-weaker-than-status.md) | A verdict alternates although its anchors are logged |
 | [logged-minority-change-undoes-revocation](logged-minority-change-undoes-revocation.md) | A change that had reached one replica outranked a majority's revocation |

@@ -49,6 +49,10 @@ func (x *examination) applyCounts() {
 		x.countPassages(zoneView{matchesByTime: true}).verdict == faulted {
 		result = count{verdict: inZone, reason: evidence.EntryLeftOver}
 	}
+	// Wider time bounds can leave an exit unexplained here, although another segment's count has explained it.
+	if result.verdict < pending && result.reason == evidence.EntriesUncounted && x.sharesZoneWithLocatedFault() {
+		result = count{verdict: inZone, reason: evidence.EntryLeftOver}
+	}
 	// A mark lowers no verdict. A suspect that it adds holds a fault only if an indicator is wrong.
 	isMarkedBad := func(sw grid.SwitchIndex) bool { return x.Draft.Switch(sw).IndicatorBad }
 	if (x.hasBadIndicator || slices.ContainsFunc(x.inputs, isMarkedBad)) && result.verdict < pending {

@@ -275,7 +275,7 @@ func (j *Judge) Step() (changed []grid.SegmentIndex) {
 	}
 	for index := range results {
 		if results[index].isNewlyLocated {
-			j.reopenUnindicatedNeighbours(segments[index])
+			j.reviewUnindicatedZone(segments[index])
 		}
 		if results[index].isSettledUnjudged {
 			changed = append(changed, j.suspectUnreportedLaterals(segments[index])...)

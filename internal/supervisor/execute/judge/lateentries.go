@@ -14,7 +14,7 @@ import (
 // entered a dead segment withdraws the count that has settled its outage, unless an exit on record balances it.
 // The trip of a switch with no indicator counts as an undirected flag.
 func (j *Judge) noteLateEntry(sw grid.SwitchIndex, previous, event *switchio.Event) {
-	passage, isUnflaggedTrip := event.Passage, isTrip(previous, event) && !j.hasIndicator(sw)
+	passage, isUnflaggedTrip := event.Passage, isTrip(previous, event) && !(reader{termView: j.termView}).hasIndicator(sw)
 	if isUnflaggedTrip {
 		passage = switchio.Undirected
 	} else if passage == switchio.NoPassage || !event.HasSag {
@@ -32,24 +32,6 @@ func (j *Judge) noteLateEntry(sw grid.SwitchIndex, previous, event *switchio.Eve
 		if j.reopenOutages(segment, number); j.Draft.Segment(segment).SettledOutage == number {
 			j.Counters["outage_reopened_by_entry"]++
 			j.withdrawCloses(segment)
-		}
-	}
-}
-
-func (j *Judge) hasIndicator(sw grid.SwitchIndex) bool {
-	return reader{termView: j.termView}.getEquipment(sw, j.Now).hasIndicator
-}
-
-// reopenUnindicatedNeighbours follows the location of a fault in segment. Its zone continues beyond each switch with no
-// indicator, so it withdraws the counts that have settled the present outages there without that entry.
-func (j *Judge) reopenUnindicatedNeighbours(segment grid.SegmentIndex) {
-	openedAt := j.ToLocalTime(j.Draft.Segment(segment).Restriction.GetOpenedMs())
-	for _, sw := range j.Draft.Laterals.ListOuterSwitches(j.Model, segment) {
-		device := &j.Model.Switches[sw]
-		far := device.Across(segment)
-		if record := j.Draft.Segment(far); device.Remote && !j.hasIndicator(sw) && j.wasClosedSince(sw, openedAt) &&
-			record.Dead && record.Restriction.GetOpenedMs() == 0 {
-			j.reopenOutages(far, record.OutageCount)
 		}
 	}
 }
