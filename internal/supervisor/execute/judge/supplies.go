@@ -323,13 +323,26 @@ func (j *Judge) NoteMove(sw grid.SwitchIndex, isClosed, isReported bool) {
 			j.NoteUnseenTrip(sw)
 		}
 		j.recordPossibleClose(sw)
-		// It may have passed on the supply of a switch in doubt.
+		// It may have passed on the supply of a switch in doubt, or of a source that has returned unseen.
 		if !isReported && slices.ContainsFunc(j.Walker.FindSupplyPath(j.Draft.MayBeClosed, j.findFeederSide(sw)),
-			j.Draft.IsInDoubt) {
+			func(other grid.SwitchIndex) bool { return j.Draft.IsInDoubt(other) || j.mayHideSourceReturn(other) }) {
 			j.noteUnsensedSupply(sw, j.Now)
 		}
 	}
 	j.NoteChange(sw)
+}
+
+// mayHideSourceReturn reports the breaker of a lost source whose breakers are all silent.
+func (j *Judge) mayHideSourceReturn(sw grid.SwitchIndex) bool {
+	feeder := j.Model.Switches[sw].Heads
+	if feeder == grid.None {
+		return false
+	}
+	source := j.Model.Feeders[feeder].Source
+	return j.Draft.IsSourceLost(source) &&
+		!slices.ContainsFunc(j.Model.Sources[source].Feeders, func(other grid.FeederIndex) bool {
+			return !j.Contacts.IsSilent(j.Model.Feeders[other].Breaker)
+		})
 }
 
 func (j *Judge) findFeederSide(sw grid.SwitchIndex) grid.SegmentIndex {
