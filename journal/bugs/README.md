@@ -408,6 +408,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [long-history-export-times-out](long-history-export-times-out.md) | `history -o` exported nothing of a long history |
 | [long-lists-hold-event-loop](long-lists-hold-event-loop.md) | A whole list of tags or outages held the event loop for longer than a heartbeat |
 | [loop-block-audited-as-tag-block](loop-block-audited-as-tag-block.md) | The auditor took the block of a loop for one that outlasts its tag |
+| [loop-lockout-is-held](loop-lockout-is-held.md) | A fault in a recorded loop held both feeders, as if a person had opened them |
 | [lost-close-proves-recloser-open](lost-close-proves-recloser-open.md) | A close that the log had lost left a closed recloser counted as open |
 | [lost-dnp3-response-leaves-segment-locating](lost-dnp3-response-leaves-segment-locating.md) | A lost response left a segment `locating` with no end |
 | [lost-entries-leave-untestable-segments](lost-entries-leave-untestable-segments.md) | After a possible loss of entries, healthy segments with no line test stayed dead |

@@ -30,6 +30,9 @@ type Blocker struct {
 	batteryTimers term.Timers[grid.SwitchIndex]
 	// refusals holds the switches that have refused their last command, until the next attempt.
 	refusals term.Timers[grid.SwitchIndex]
+	// tripsSensedBy holds, for a closed switch of a loop that has been opened, a local time by which it has sensed its
+	// own trip for the same fault.
+	tripsSensedBy map[grid.SwitchIndex]time.Duration
 	// verificationEnd, unless it is 0, is when every unverified switch should have been verified.
 	verificationEnd time.Duration
 }
@@ -37,7 +40,8 @@ type Blocker struct {
 // New returns the Blocker of a term.
 func New(t *term.Term) *Blocker {
 	return &Blocker{termView: newTermView(t), switchesByHolder: map[uint64][]grid.SwitchIndex{},
-		moveBlocks: map[uint64][]moveBlock{}, tagsWithTies: map[uint64]bool{}}
+		moveBlocks: map[uint64][]moveBlock{}, tagsWithTies: map[uint64]bool{},
+		tripsSensedBy: map[grid.SwitchIndex]time.Duration{}}
 }
 
 // Resume takes over the blocks of earlier terms, and of an earlier model.

@@ -77,6 +77,8 @@ func (b *Blocker) advanceBlock(sw grid.SwitchIndex) {
 	case b.Draft.GetUnresolvedCommand(sw) != nil || record.Local || b.Contacts.IsSilent(sw):
 	case !blocks && b.Draft.Policy().EntriesLost: // A lost tag may need the block.
 		b.refusals.Schedule(sw, b.Now+refusalPause)
+	case !blocks && b.awaitsTripReport(sw):
+		b.dueSwitches.Schedule(sw, b.Now+term.StepInterval)
 	case !b.IsLogged(sw) || !b.Contacts.IsReady(sw, 0) || link.Status.Epoch >= b.Draft.Version ||
 		!blocks && !b.Contacts.IsWitnessChecked(sw):
 		b.Contacts.RequestStatus(sw, 0, true)

@@ -25,8 +25,23 @@ func (b *Blocker) endLoopBlocks() {
 	for _, held := range slices.Clone(b.switchesByHolder[loopHolderID]) {
 		if !b.isRecloserInLoop(held) {
 			b.removeHolder(held, loopHolderID)
+			if b.Draft.IsClosed(held) {
+				b.tripsSensedBy[held] = b.Now + b.Settings.GetMaxTripTime() + b.Settings.SenseTime
+			}
 		}
 	}
+}
+
+// awaitsTripReport reports that the fault which opened a loop may have tripped sw too, and asks for its status. That
+// lockout would seem to be one by hand if it were first reported with the end of the block.
+func (b *Blocker) awaitsTripReport(sw grid.SwitchIndex) bool {
+	sensedBy, isAwaited := b.tripsSensedBy[sw]
+	if !isAwaited || !b.Draft.IsClosed(sw) || b.IsLoggedUntil(sw, sensedBy) {
+		delete(b.tripsSensedBy, sw)
+		return false
+	}
+	b.Contacts.RequestStatus(sw, max(0, sensedBy-b.Now), false)
+	return true
 }
 
 // followLoops has the loops blocked that a change of the position of sw may have closed.
