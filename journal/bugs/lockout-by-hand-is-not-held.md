@@ -22,3 +22,7 @@ One that begins with a return of voltage may be the close itself, and still expl
 
 **An unconfirmed block.** In seed 611002435 of `--ordinary --practices`, a tag's block was logged just after the lockout, and counted as its cause. Now only a confirmed block or the status explains a lockout.
 A lockout that a block did cause is held if it is first heard while that block is being ended. The case `lockout-by-hand-precedes-block` failed in 2 of 11 runs, and now in none.
+
+**A brief voltage in the dead time.** In seed 81003609 of `--ordinary --practices --with crews,orders,live-line-tags` at `24ebe467`, a crew's close onto the fault gave the load side 80 ms of voltage. That explained a lockout by hand, and automation closed the breaker.
+The voltages matter only when the shot is due. If the record ends before then, with the voltages that the trip had left, they now explain nothing.
+A device that locks out at once on such a voltage needs a release. The failed seeds of 400 native and 120 DNP3 ones with crews and reclosing stayed the same. `TestBriefVoltageBeforeTheShotExplainsNoLockout` shows it.

@@ -22,6 +22,7 @@ type termServices interface {
 	FindAwaitedLockout(segment grid.SegmentIndex) grid.SwitchIndex
 	FindInterrupted(sw grid.SwitchIndex) []grid.SegmentIndex
 	FindInterruptedWith(sw grid.SwitchIndex, isClosed func(grid.SwitchIndex) bool) []grid.SegmentIndex
+	FindShortestDeadTime(sw grid.SwitchIndex) (deadSince, length time.Duration, isKnown bool)
 	FindSource(segment grid.SegmentIndex) grid.SourceIndex
 	FindUnloggedLoss(sw grid.SwitchIndex) *switchio.Event
 	GetBreakerSource(sw grid.SwitchIndex) grid.SourceIndex

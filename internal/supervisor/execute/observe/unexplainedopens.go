@@ -120,5 +120,16 @@ func (o *Observer) findUnexplainedLockout(
 	if first.Live[loadSide] {
 		expectedLossCount++
 	}
-	return loadSide, hasKeptSupply && !last.Live[loadSide] && last.LossCounts[loadSide] == expectedLossCount
+	return loadSide, hasKeptSupply && !last.Live[loadSide] && last.LossCounts[loadSide] == expectedLossCount ||
+		o.hasRegainedVoltagesBeforeShot(sw, events[deadTimeStart:])
+}
+
+// hasRegainedVoltagesBeforeShot reports that events, which begin with a dead time of sw, end before its shot was due,
+// and with the voltages that the trip had left. Their changes in between did not prevent that shot.
+func (o *Observer) hasRegainedVoltagesBeforeShot(sw grid.SwitchIndex, events []switchio.Event) bool {
+	deadSince, length, isKnown := o.FindShortestDeadTime(sw)
+	last := &events[len(events)-1]
+	loss := slices.IndexFunc(events, func(event switchio.Event) bool { return event.Live != [2]bool{true, true} })
+	return isKnown && last.Time < deadSince+length && last.Live[grid.From] != last.Live[grid.To] &&
+		events[loss].Live == last.Live
 }

@@ -245,3 +245,18 @@ func TestOpenByHandThatBeginsARecordIsHeld(t *testing.T) {
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectHeld("a1 a2 a3 a4")
 }
+
+// A crew's close of ab onto the fault brings a2 a brief voltage, long before the shot of a12 is due.
+func TestBriefVoltageBeforeTheShotExplainsNoLockout(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddReclosing("a12"),
+		leadertest.ChangeSwitch("a12", func(record *grid.SwitchRecord) { record.RecloseS = []float64{15} }))
+	f.SetClosingStopped(true)
+	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a3"})
+	f.AdvanceTime(time.Second)
+	restoreRadio := f.CutRadio("a12", "a23", "a34", "ab") // The loop would otherwise have a12 blocked.
+	f.MoveByHand("ab", scenario.PositionClosed)
+	f.MoveByHand("a12", scenario.PositionOpen)
+	restoreRadio()
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "whether a12 is held", f.GetSwitch("a12").Held, true)
+}

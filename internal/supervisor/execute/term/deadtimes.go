@@ -39,17 +39,26 @@ func countFailedShots(events []switchio.Event, resetTime time.Duration) (shotCou
 	return shotCount, deadSince
 }
 
-// boundNextShot returns a local time before which sw, which is open in a sequence, starts no close, or state.Never.
-func (t *Term) boundNextShot(sw grid.SwitchIndex) time.Duration {
-	record, link, deadTimes := t.Draft.Switch(sw), t.Links.Link(sw), t.Model.Switches[sw].ListDeadTimes()
+// FindShortestDeadTime returns the cabinet time at which the present dead time of sw began, and a lower bound on its
+// length. isKnown is false if the record shows no trip, or no shot that is left.
+func (t *Term) FindShortestDeadTime(sw grid.SwitchIndex) (deadSince, length time.Duration, isKnown bool) {
+	deadTimes := t.Model.Switches[sw].ListDeadTimes()
 	shotCount, deadSince := t.CountFailedShots(sw)
-	if shotCount < 0 || shotCount >= len(deadTimes) || record.Pending != nil || record.Unverified ||
-		!t.IsLogged(sw) || !t.IsStatusDated(sw) {
-		return state.Never
+	if shotCount < 0 || shotCount >= len(deadTimes) {
+		return 0, 0, false
 	}
 	// The record may lack earlier shots, so the present dead time can be any of the remaining ones.
-	return link.SampledAfter - telemetry.Lengthen(link.Status.Time-deadSince) - t.Settings.SenseTime +
-		telemetry.Shorten(slices.Min(deadTimes[shotCount:])) - sequenceMargin
+	return deadSince, telemetry.Shorten(slices.Min(deadTimes[shotCount:])) - t.Settings.SenseTime - sequenceMargin, true
+}
+
+// boundNextShot returns a local time before which sw, which is open in a sequence, starts no close, or state.Never.
+func (t *Term) boundNextShot(sw grid.SwitchIndex) time.Duration {
+	record, link := t.Draft.Switch(sw), t.Links.Link(sw)
+	deadSince, length, isKnown := t.FindShortestDeadTime(sw)
+	if !isKnown || record.Pending != nil || record.Unverified || !t.IsLogged(sw) || !t.IsStatusDated(sw) {
+		return state.Never
+	}
+	return link.SampledAfter - telemetry.Lengthen(link.Status.Time-deadSince) + length
 }
 
 // BoundNextSupply returns a local time before which no reclose brings voltage to the dead segment. It returns
