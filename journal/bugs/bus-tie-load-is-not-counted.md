@@ -9,10 +9,11 @@ The same happened if a feeder of `b` backfed that bus through its closed breaker
 
 **Fix.** Admission refuses, and plans avoid, each close that draws on such a source (`Term.CheckSourceLoad`). The cause is `close_refused`, and its text names the switch to open.
 A bus tie counts if it may be closed, by a command, an order or an unproved open mark. It binds both sources, since no reading shows the loss of one whose bus the other supplies.
-A backfeed counts only if the feeders of the source share a rating, an impedance or an allowance.
+A recorded path through a feeder counts if the feeders of the source share a rating, an impedance or an allowance, and the other bus has further load.
+The first fix also required that the other source was logged as lost. A second tester (a model) closed a marked tie first, so that no reading showed the loss, and got 3,000 of 2,700 kVA.
 
 **Not chosen.** Extending the load flow through the second bus would keep pickups available. The planner's sums by feeder, the measurements, the allowances and the normal-state exception all assume one source for each bus.
 
-**Cost.** No close draws on either source while a bus tie may be closed, an operator's included, even if the limits would allow it. Load is picked up at the first review after the open, within about 16 s.
+**Cost.** No close draws on either source while a bus tie may be closed, an operator's included, even if the limits would allow it. The same holds for a source with a rating while a crew's loop joins it to another source. The failed seeds of 300 with `--with crews,tight-sources,source-losses` stayed the same. Load is picked up at the first review after the open, within about 16 s.
 
-**Tests.** `TestNoCloseDrawsOnASourceWithAClosedBusTie`, `TestPickupAvoidsBothSourcesOfAClosedBusTie`, `TestOpenMarkOfABusTieNeedsAnOrder` and `TestNoCloseDrawsOnASourceThatBackfeedsALostBus`. Each fails without the fix.
+**Tests.** `TestNoCloseDrawsOnASourceWithAClosedBusTie`, `TestPickupAvoidsBothSourcesOfAClosedBusTie`, `TestOpenMarkOfABusTieNeedsAnOrder`, `TestNoCloseDrawsOnASourceInALoopWithAnotherBus` and `TestNoCloseDrawsOnASourceThatBackfeedsALostBus`. Each fails without the fix.

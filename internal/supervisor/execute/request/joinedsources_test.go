@@ -70,18 +70,43 @@ func TestOpenMarkOfABusTieNeedsAnOrder(t *testing.T) {
 	f.ExpectDead("a3")
 }
 
+// addFeederD gives source c a second feeder, and source b room for b1, c1 and a4.
+func addFeederD(network *grid.Network) {
+	network.Sources[1].RatingKVA = 3700
+	network.Feeders = append(network.Feeders, grid.FeederRecord{ID: "d", Breaker: "d-cb"})
+	network.Buses = append(network.Buses, grid.BusRecord{ID: "d1", KW: 1000})
+	network.Switches = append(network.Switches, grid.SwitchRecord{ID: "d-cb", Kind: "breaker", From: "c0", To: "d1"})
+}
+
 // Source b supplies c1, the bus of the lost source c, and through that the 1,000 kW of feeder d.
 func TestNoCloseDrawsOnASourceThatBackfeedsALostBus(t *testing.T) {
-	f := leadertest.StartFixture(t, addStandbyFeeder("c1"), rateSourceB, func(network *grid.Network) {
-		network.Sources[1].RatingKVA = 3700
-		network.Feeders = append(network.Feeders, grid.FeederRecord{ID: "d", Breaker: "d-cb"})
-		network.Buses = append(network.Buses, grid.BusRecord{ID: "d1", KW: 1000})
-		network.Switches = append(network.Switches, grid.SwitchRecord{ID: "d-cb", Kind: "breaker", From: "c0", To: "d1"})
-	})
+	f := leadertest.StartFixture(t, addStandbyFeeder("c1"), rateSourceB, addFeederD)
 	f.SetFeederMode("d", fenmarkv1.Mode_MODE_DISABLED)
 	supplyLostSourceC(f)
-	expectRefusedPickup(t, f, "supplies the bus of a lost source; open c-cb")
+	expectRefusedPickup(t, f, "may supply the bus of source c through c-cb")
 	f.MoveByHand("c-cb", scenario.PositionOpen)
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectDead("a3 d1")
+}
+
+// The loop hides the loss of source c, after which source b supplies d1 too.
+func TestNoCloseDrawsOnASourceInALoopWithAnotherBus(t *testing.T) {
+	f := leadertest.StartFixture(t, addStandbyFeeder("c1"), rateSourceB, addFeederD)
+	f.MoveByHand("x-cb", scenario.PositionClosed)
+	f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"c"}})
+	f.AdvanceTime(leadertest.SettleTime)
+	expectRefusedPickup(t, f, "may supply the bus of source c through c-cb")
+	f.MoveByHand("c-cb", scenario.PositionOpen)
+	f.AdvanceTime(2 * leadertest.SettleTime)
+	f.ExpectDead("a3 d1")
+}
+
+// The load flow of source b already holds all that source c supplies.
+func TestLoopWithTheOnlyFeederOfASourceDelaysNoPickup(t *testing.T) {
+	f := leadertest.StartFixture(t, addStandbyFeeder("c1"), rateSourceB,
+		func(network *grid.Network) { network.Sources[1].RatingKVA = 3700 })
+	f.MoveByHand("x-cb", scenario.PositionClosed)
+	f.PlayFault("a3")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectDead("a3")
 }

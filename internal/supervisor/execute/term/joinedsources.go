@@ -10,11 +10,6 @@ import (
 
 // Every load flow ends at the bus of another source. So no close draws on a source whose load may pass such a bus.
 
-// hasBusTie reports that some switch of model joins the segments of two sources.
-func hasBusTie(model *grid.Model) bool {
-	return slices.ContainsFunc(model.Feeders, func(feeder grid.Feeder) bool { return isBusTie(model, feeder.Breaker) })
-}
-
 func isBusTie(model *grid.Model, sw grid.SwitchIndex) bool {
 	sides := model.Switches[sw].Segments
 	return model.Segments[sides[grid.From]].Source != grid.None && model.Segments[sides[grid.To]].Source != grid.None
@@ -39,17 +34,17 @@ func (t *Term) CheckSourceLoad(segment grid.SegmentIndex) error {
 			id, t.Model.Switches[sw].ID, remedy)
 	}
 	if breaker := t.findBackfedBreaker(source); breaker != grid.None {
-		return fmt.Errorf("the load of source %s is unknown while it supplies the bus of a lost source; open %s",
-			id, t.Model.Switches[breaker].ID)
+		return fmt.Errorf("the load of source %s is unknown while it may supply the bus of source %s through %s; "+
+			"open that path", id, t.Model.Sources[t.GetBreakerSource(breaker)].ID, t.Model.Switches[breaker].ID)
 	}
 	return nil
 }
 
-// findBackfedBreaker returns a closed breaker through which a feeder of source supplies the bus of a lost source, or
-// grid.None. It ignores a source whose feeders share no limit, since admission refuses a close on that feeder itself.
+// findBackfedBreaker returns a closed breaker through which a feeder of source may supply load at the bus of another
+// source, or grid.None. That one need not be logged as lost, since the backfeed hides its loss.
+// It ignores a source whose feeders share no limit, since admission refuses a close on that feeder itself.
 func (t *Term) findBackfedBreaker(source grid.SourceIndex) grid.SwitchIndex {
-	if !t.Draft.HasLostSource() ||
-		!t.Limits.HasSharedLimits(source) && math.IsInf(t.Draft.GetAllowanceKW(source), 1) {
+	if !t.Limits.HasSharedLimits(source) && math.IsInf(t.Draft.GetAllowanceKW(source), 1) {
 		return grid.None
 	}
 	bus := t.Model.Sources[source].Segment
@@ -59,24 +54,33 @@ func (t *Term) findBackfedBreaker(source grid.SourceIndex) grid.SwitchIndex {
 			heads = append(heads, head)
 		}
 	}
-	for _, breaker := range t.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+	breakers := t.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return !t.Draft.Laterals.Contains(far) && t.Draft.IsClosed(sw) && !t.Draft.IsDead(far)
-	}, heads...).Breakers {
-		if sides := t.Model.Switches[breaker].Segments; !slices.Contains(sides[:], bus) &&
-			slices.ContainsFunc(sides[:], t.Draft.IsLostSourceSegment) {
-			return breaker
+	}, heads...).Breakers
+	isOtherPath := func(sw grid.SwitchIndex) bool { return t.Draft.MayAddLoad(sw) && !slices.Contains(breakers, sw) }
+	for _, breaker := range breakers {
+		for _, side := range t.Model.Switches[breaker].Segments {
+			if far := &t.Model.Segments[side]; far.Source != grid.None && side != bus &&
+				(far.KW != 0 || slices.ContainsFunc(far.Switches, isOtherPath)) {
+				return breaker
+			}
 		}
 	}
 	return grid.None
 }
 
-// CheckSupplyLoad is CheckSourceLoad for the sources that supply either side of sw, with the positions of isClosed.
-func (t *Term) CheckSupplyLoad(isClosed func(grid.SwitchIndex) bool, sw grid.SwitchIndex) (err error) {
-	if t.hasBusTie || t.Draft.HasLostSource() {
-		t.Walker.FindOnSupplyPaths(isClosed, sw, func(segment grid.SegmentIndex) bool {
-			err = t.CheckSourceLoad(segment)
-			return err != nil
-		})
+// CheckSupplyLoad is CheckSourceLoad for the sources that supply a live side of sw, with the positions of isClosed.
+func (t *Term) CheckSupplyLoad(isClosed func(grid.SwitchIndex) bool, sw grid.SwitchIndex) error {
+	conducts := func(other grid.SwitchIndex) bool { return other != sw && isClosed(other) }
+	for _, side := range t.Model.Switches[sw].Segments {
+		if t.Draft.IsDead(side) {
+			continue
+		}
+		if supply := t.Walker.ListSupplySegments(conducts, side); supply != nil {
+			if err := t.CheckSourceLoad(supply[len(supply)-1]); err != nil {
+				return err
+			}
+		}
 	}
-	return err
+	return nil
 }

@@ -157,8 +157,6 @@ type Data struct {
 	forecastLag      forecastLag
 	// closeDelay is the result of GetCloseDelay.
 	closeDelay time.Duration
-	// hasBusTie means that some switch joins the segments of two sources.
-	hasBusTie bool
 }
 
 // SegmentTimes bounds a segment's changes on the local clock.
@@ -181,7 +179,7 @@ func New(config Config, now time.Duration) *Term {
 	model, tables := config.Committed.Model, config.Tables
 	t := &Term{
 		Config: config, Tools: config.WorkerTools[0], Model: model, Draft: state.NewDraft(config.Committed, tables),
-		Now: now, Since: now, steadySince: now, configuredSettings: config.Settings, hasBusTie: hasBusTie(model),
+		Now: now, Since: now, steadySince: now, configuredSettings: config.Settings,
 		Times: memory.RepeatValue(tables, SegmentTimes{LostAfter: state.Never, ChangedBefore: now},
 			len(model.Segments)),
 		loadSamples:   make([]loadSample, len(model.Feeders)),
