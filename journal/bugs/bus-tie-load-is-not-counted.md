@@ -16,4 +16,6 @@ The first fix also required that the other source was logged as lost. A second t
 
 **Cost.** No close draws on either source while a bus tie may be closed, an operator's included, even if the limits would allow it. The same holds for a source with a rating while a crew's loop joins it to another source. The failed seeds of 300 with `--with crews,tight-sources,source-losses` stayed the same. Load is picked up at the first review after the open, within about 16 s.
 
+**Its hold.** The same tester found that no release ended the hold of an opened bus tie, since no walk covers a source's segment. A release at either bus now does (`TestReleaseAtTheBusOfASourceEndsOnlyTheHoldOfItsBusTie`).
+
 **Tests.** `TestNoCloseDrawsOnASourceWithAClosedBusTie`, `TestPickupAvoidsBothSourcesOfAClosedBusTie`, `TestOpenMarkOfABusTieNeedsAnOrder`, `TestNoCloseDrawsOnASourceInALoopWithAnotherBus` and `TestNoCloseDrawsOnASourceThatBackfeedsALostBus`. Each fails without the fix.

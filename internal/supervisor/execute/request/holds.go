@@ -4,12 +4,18 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
 
 // ListReleased returns what ReleaseHold hands back to automation: segment, the held segments that closed switches
 // join to it, and the held switches on their boundary, except one whose far segment stays held. It changes nothing.
 func (h *Handler) ListReleased(segment grid.SegmentIndex) (segments []grid.SegmentIndex, switches []grid.SwitchIndex) {
 	covered := h.listCovered(segment)
+	for _, sw := range h.Model.Segments[segment].Switches { // No walk covers either side of a bus tie.
+		if term.IsBusTie(h.Model, sw) && h.Draft.Switch(sw).Held {
+			switches = append(switches, sw)
+		}
+	}
 	for _, member := range covered {
 		if h.Draft.NeedsRelease(member) {
 			segments = append(segments, member)

@@ -110,3 +110,18 @@ func TestLoopWithTheOnlyFeederOfASourceDelaysNoPickup(t *testing.T) {
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectDead("a3")
 }
+
+func TestReleaseAtTheBusOfASourceEndsOnlyTheHoldOfItsBusTie(t *testing.T) {
+	f := leadertest.StartFixture(t, addStandbyFeeder("c0"))
+	f.MoveByHand("x-cb", scenario.PositionClosed)
+	f.OpenSwitch("x-cb")
+	f.OpenSwitch("b-cb")
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "whether x-cb is held", f.GetSwitch("x-cb").Held, true)
+	f.ReleaseHold("b0")
+	leadertest.ExpectEqual(t, "whether x-cb is held after the release", f.GetSwitch("x-cb").Held, false)
+	leadertest.ExpectEqual(t, "whether b-cb is held", f.GetSwitch("b-cb").Held, true)
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectDead("b1")
+	leadertest.ExpectEqual(t, "the number of moves of x-cb", f.CountMovesOf("x-cb"), 2)
+}

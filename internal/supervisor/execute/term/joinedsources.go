@@ -10,7 +10,8 @@ import (
 
 // Every load flow ends at the bus of another source. So no close draws on a source whose load may pass such a bus.
 
-func isBusTie(model *grid.Model, sw grid.SwitchIndex) bool {
+// IsBusTie reports that sw joins the segments of two sources.
+func IsBusTie(model *grid.Model, sw grid.SwitchIndex) bool {
 	sides := model.Switches[sw].Segments
 	return model.Segments[sides[grid.From]].Source != grid.None && model.Segments[sides[grid.To]].Source != grid.None
 }
@@ -23,7 +24,7 @@ func (t *Term) CheckSourceLoad(segment grid.SegmentIndex) error {
 	}
 	id := t.Model.Sources[source].ID
 	for _, sw := range t.Model.Segments[segment].Switches {
-		if !isBusTie(t.Model, sw) || !t.Draft.MayAddLoad(sw) {
+		if !IsBusTie(t.Model, sw) || !t.Draft.MayAddLoad(sw) {
 			continue
 		}
 		remedy := "open it"
