@@ -801,6 +801,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [third-interruption-refused](third-interruption-refused.md) | A search ended before it had tested every healthy suspect |
 | [three-faults-leave-untested-suspect](three-faults-leave-untested-suspect.md) | Three simultaneous faults leave a healthy suspect untested (open) |
 | [tie-closed-beside-live-line-tag](tie-closed-beside-live-line-tag.md) | A crew's tie exposed a tag to a reclose |
+| [tie-in-doubt-hides-operator-open](tie-in-doubt-hides-operator-open.md) | A tie in doubt hid what an operator's open cut off |
 | [tie-mark-blocks-fault-reinstatement](tie-mark-blocks-fault-reinstatement.md) | An early closed mark of a tie kept a late open mark from reinstating a fault |
 | [tie-mark-clears-suspect-beside-fuse](tie-mark-clears-suspect-beside-fuse.md) | An early closed mark of a tie clears the segment beside a possibly tripped fuse |
 | [tie-mark-erases-possible-trip-suspect](tie-mark-erases-possible-trip-suspect.md) | An early closed mark of a tie erased the suspect of a replaced fuse |

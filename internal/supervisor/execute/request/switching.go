@@ -45,7 +45,13 @@ func (h *Handler) listDroppedSegments(sw grid.SwitchIndex) []grid.SegmentIndex {
 			}
 		}
 	}
-	return h.FindInterrupted(sw)
+	if interrupted := h.FindInterrupted(sw); interrupted != nil {
+		return interrupted
+	}
+	// A tie in doubt may be open, and then supplies nothing.
+	return h.FindInterruptedWith(sw, func(other grid.SwitchIndex) bool {
+		return h.Draft.IsClosed(other) || h.Draft.MayReclose(other)
+	})
 }
 
 // FindProbeSwitch returns a switch that can line-test the suspect segment from a live side.

@@ -14,6 +14,7 @@ type termServices interface {
 	BoundPresentScale() float64
 	FindFeeder(segment grid.SegmentIndex) grid.FeederIndex
 	FindInterrupted(sw grid.SwitchIndex) []grid.SegmentIndex
+	FindInterruptedWith(sw grid.SwitchIndex, isClosed func(grid.SwitchIndex) bool) []grid.SegmentIndex
 	GetBreakerSource(sw grid.SwitchIndex) grid.SourceIndex
 	GetMeasuredScale(segment grid.SegmentIndex) float64
 	GetSampledScale(segment grid.SegmentIndex) float64
