@@ -6,13 +6,17 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
 var (
@@ -21,7 +25,8 @@ var (
 )
 
 const (
-	adminStepCount = 10
+	injectAdminFault = "fenmark inject --dir field fault f1-b5"
+	adminStepCount   = 10
 	// adminIndexCount is the number of replica indexes. The gateway and the controllers know all from the start.
 	adminIndexCount = 5
 )
@@ -220,8 +225,65 @@ func startRandomAdministrator(t *testing.T, seed uint64) *randomAdministrator {
 	return a
 }
 
+// listUnsuppliedSegments returns the ids of the segments that the positions in the plant's trace join to no source.
+func (a *randomAdministrator) listUnsuppliedSegments() (ids []string) {
+	isClosed := map[grid.SwitchIndex]bool{}
+	for index := range a.model.Switches {
+		isClosed[grid.SwitchIndex(index)] = !a.model.Switches[index].NormallyOpen
+	}
+	a.listPlantSwitches(func(record trace.Record) bool {
+		if record.Type == trace.TypeSwitch {
+			isClosed[a.model.SwitchByID[record.Switch]] = record.Position == trace.Closed
+		}
+		return false
+	})
+	walker := topology.NewWalker(a.model)
+	for segment := range grid.SegmentIndex(len(a.model.Segments)) {
+		if a.model.Segments[segment].Source == grid.None &&
+			!walker.WalkClosed(func(sw grid.SwitchIndex) bool { return isClosed[sw] }, segment).IsSupplied() {
+			ids = append(ids, a.model.SegmentID(segment))
+		}
+	}
+	return ids
+}
+
+// waitForRestoration returns the listed outages once they are only the fault, and the plant has supplied all else.
+func (a *randomAdministrator) waitForRestoration() string {
+	// A controller may have shown lost entries only after the last resume.
+	a.waitForOutput(`fenmark closing resume; fenmark outages --json | jq -c '[.segments[].cause]'`, `["faulted"]`)
+	a.repeatScript(`fenmark outages --json >outages.json && jq -e '[.segments[].cause] == ["faulted"]' outages.json`)
+	listedIDs := strings.Fields(a.run(`jq -r '.segments[].id' outages.json`))
+	clustertest.WaitUntil(a.t, fmt.Sprint("the plant lacks supply only at ", listedIDs), func() bool {
+		return slices.Equal(a.listUnsuppliedSegments(), listedIDs)
+	})
+	return strings.TrimSpace(a.run(`jq -c '[.segments[] | [.id, .kw, .customers]]' outages.json`))
+}
+
+// playPlainFailover returns waitForRestoration for the same fault and tag, with only a kill of the leader.
+func playPlainFailover(t *testing.T) string {
+	a := startRandomAdministrator(t, 0)
+	a.acknowledgeTag()
+	output := a.run(`fenmark status --wait ready --timeout 60s --json | jq '[.. | .leader? | numbers] | max // 0'`)
+	leader, err := strconv.Atoi(strings.TrimSpace(output))
+	check(t, err)
+	a.run(injectAdminFault)
+	a.killReplicas(leader)
+	return a.waitForRestoration()
+}
+
 func TestRandomInterruptedProceduresLoseNothing(t *testing.T) {
 	t.Parallel()
+	// The subtests run in parallel. One that fails or is not selected has no result.
+	expected, restorations := "", make([]string, *adminSeedCount)
+	t.Cleanup(func() {
+		for index, restoration := range restorations {
+			if restoration != "" && restoration != expected {
+				t.Errorf("seed %d has the result %s, expected that of the subtest plain-failover: %s",
+					*firstAdminSeed+uint64(index), restoration, expected)
+			}
+		}
+	})
+	t.Run("plain-failover", func(t *testing.T) { expected = playPlainFailover(t) })
 	for seed := *firstAdminSeed; seed < *firstAdminSeed+*adminSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			a := startRandomAdministrator(t, seed)
@@ -234,7 +296,7 @@ func TestRandomInterruptedProceduresLoseNothing(t *testing.T) {
 				a.acknowledgeTag()
 				a.repeatScript("fenmark status --wait replicas")
 				if step == faultStep {
-					a.run("fenmark inject --dir field fault f1-b5")
+					a.run(injectAdminFault)
 				}
 				procedures[a.random.IntN(len(procedures))]()
 				a.repeatScript("fenmark status --wait replicas")
@@ -242,9 +304,7 @@ func TestRandomInterruptedProceduresLoseNothing(t *testing.T) {
 			a.revokeToken()
 			a.repeatScript("fenmark status --wait ready")
 			a.checkTokens()
-			// A controller may have shown lost entries only after the last resume.
-			a.waitForOutput(`fenmark closing resume; fenmark outages --json | jq -c '[.segments[].cause]'`,
-				`["faulted"]`)
+			restorations[seed-*firstAdminSeed] = a.waitForRestoration()
 			a.run("fenmark history --audit --limit 10000", a.tagReasons...)
 			if log, _ := os.ReadFile(a.joinPath("attach.log")); strings.Contains(string(log), "panic") {
 				t.Errorf("attach has failed:\n%s", log)
