@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/replica"
@@ -260,4 +262,26 @@ func TestCopyThatBothPeersHaveProvedLosesNoAcknowledgedWrite(t *testing.T) {
 			t.Errorf("the holder has discarded the acknowledged tag, with isCopyOld %t", isCopyOld)
 		}
 	}
+}
+
+// No peer deposes the first leader, and its log stays shorter than the witnessed one.
+func TestMajorityThatHasLostTheWitnessesAnswersNoQuery(t *testing.T) {
+	t.Parallel()
+	s := startSplitGroup(t)
+	s.advanceBoth(3 * time.Second)
+	for range 50 {
+		s.second.submitRequest(s.second.requireLeader(), alice, &fenmarkv1.ListTagsRequest{})
+		s.advanceBoth(20 * time.Millisecond)
+	}
+	if !s.placeTag(s.second, "b3") {
+		t.Fatal("the second majority acknowledges no tag")
+	}
+	s.advanceBoth(7 * time.Second)
+	for _, request := range []proto.Message{&fenmarkv1.ListTagsRequest{}, &fenmarkv1.GetSettingsRequest{}} {
+		id := s.submitRequest(s.leader, alice, request)
+		if s.advanceBoth(2 * time.Second); s.responses[id].Refusal == nil {
+			t.Errorf("%T has the answer %v, expected a refusal", request, s.responses[id].Message)
+		}
+	}
+	s.requireProblem(s.leader, "superseded")
 }

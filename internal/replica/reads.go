@@ -109,5 +109,6 @@ func (r *Replica) isServing() bool {
 // mayServe reports that a new proof of the view is enough. After a skip of terms, it waits until the skip is secured:
 // a later recovery could otherwise choose a lower term, and so give lower versions.
 func (r *Replica) mayServe() bool {
-	return !r.status.Recovering && r.status.ProvedAt >= 0 && r.status.SecuredIndex >= r.status.SkipIndex
+	return !r.status.Recovering && r.status.ProvedAt >= 0 && r.status.SecuredIndex >= r.status.SkipIndex &&
+		!r.isSuperseded
 }

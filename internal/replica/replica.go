@@ -101,6 +101,8 @@ type Replica struct {
 	manifest        InstalledManifest
 	// lacksManifest means that the installed manifest does not include the one in force, so any of its field keys may be revoked.
 	lacksManifest bool
+	// isSuperseded is the result of hasLostWitnesses in the last Flush.
+	isSuperseded bool
 }
 
 // New loads the store and starts the replica.
@@ -245,6 +247,7 @@ func (r *Replica) flushInputs(now time.Duration, wall time.Time, maxUrgentCount 
 	r.discardMisdatedState()
 	earlier := r.Model()
 	err := r.flushNode()
+	r.isSuperseded = r.hasLostWitnesses()
 	r.checkManifest()
 	r.gateway.reserveShards()
 	if r.Model() != earlier {

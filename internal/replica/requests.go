@@ -132,6 +132,8 @@ func (r *Replica) serveRequest(q request) {
 		r.startRead(q.id, q.message)
 	case r.GetActiveLeader() == nil:
 		r.respond(q.id, nil, r.refuseAsFollower())
+	case isListTags && r.isSuperseded:
+		r.respond(q.id, nil, RefuseAsStale(r.config.Index))
 	case isListTags:
 		r.deferResponse(q.id, readRequest, func() Response {
 			list, complete := r.supervisor.ListTags(r.now, listTags.Ids...)

@@ -36,6 +36,20 @@ func (r *Replica) getWitness(sw grid.SwitchIndex) replication.Witness {
 	}
 }
 
+// hasLostWitnesses reports that a write quorum of the witnesses shows a later term than this replica's. A majority with
+// a copy of a replica's directory can still prove its view then, although another one acknowledges writes.
+func (r *Replica) hasLostWitnesses() bool {
+	members, laterCount := r.supervisor.ListWitnesses(), 0
+	for _, address := range members {
+		sw := r.Model().FindSwitchAt(int(address))
+		if sw != grid.None && r.Model().HasController(sw) &&
+			r.supervisor.Links.Link(sw).Status.WitnessTerm > r.status.Term {
+			laterCount++
+		}
+	}
+	return laterCount >= replication.GetWriteQuorum(len(members))
+}
+
 // isWitnessRevoked implements replication.Config.IsWitnessRevoked. A retired generation does not count.
 func (r *Replica) isWitnessRevoked(witness replication.Witness) bool {
 	revokedThrough := r.config.Keys.RevokedThrough[fieldlink.ControllerAddress(int(witness.Address))]
@@ -128,6 +142,10 @@ func (r *Replica) describeRecoveryObstacle(isDeadlocked bool) string {
 		return fmt.Sprintf("cluster replaced: controller %s obeys a later cluster, so this one has stopped for good, "+
 			"and keeps its data for `fenmark admin offline-backup`; if there is no such cluster, check the clock and "+
 			"restore again, or revoke that controller and restart the replicas", r.nameWitness(obstacle.Witness))
+	}
+	if r.isSuperseded && r.status.Leading {
+		return "superseded: the witness controllers obey a later leader, so this one answers no query: stop any copy " +
+			"of a replica's directory, and restore the links between the replicas"
 	}
 	return ""
 }

@@ -124,6 +124,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [controller-needs-both-gateways-at-boot](controller-needs-both-gateways-at-boot.md) | A controller exited if one of its two gateways had no route at boot |
 | [copied-manifest-locks-out-admin](copied-manifest-locks-out-admin.md) | A restore with a replica's manifest locked the administrator out |
 | [copied-replica-directory](copied-replica-directory.md) | A running copy of a replica's directory lost acknowledged writes |
+| [copy-majority-serves-stale-tags](copy-majority-serves-stale-tags.md) | The majority that had lost the witnesses to a copied replica answered as if it were current |
 | [corrected-forecast-blocks-restoration](corrected-forecast-blocks-restoration.md) | One mistyped forecast disabled restoration, even after its correction |
 | [corrected-mark-settles-order-step](corrected-mark-settles-order-step.md) | A corrected mark left an order's step settled |
 | [correction-invents-incident](correction-invents-incident.md) | A corrected outage got a new incident |
