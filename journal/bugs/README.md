@@ -159,6 +159,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [earlier-controller-rejects-new-grant](earlier-controller-rejects-new-grant.md) | A controller of the previous release rejected every grant beside a revoked one |
 | [earlier-events-strand-healthy-zones](earlier-events-strand-healthy-zones.md) | Earlier events left healthy zones unproved |
 | [earlier-fuse-trip-clears-located-fault](earlier-fuse-trip-clears-located-fault.md) | After an earlier fuse trip, a listed fault was forgotten |
+| [earlier-group-returns](earlier-group-returns.md) | An earlier group on old disks acknowledges writes |
 | [earlier-stop-hides-grid-loss](earlier-stop-hides-grid-loss.md) | An earlier stop of closing hid a lost grid |
 | [early-closed-mark-defeats-tag](early-closed-mark-defeats-tag.md) | A closed mark that preceded the crew's close was lost, and automation then energized a confirmed tag |
 | [early-closed-mark-masks-open-mark](early-closed-mark-masks-open-mark.md) | A supply by an early closed mark hid a fault behind an open mark |
@@ -701,6 +702,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [reused-address-stops-gateways](reused-address-stops-gateways.md) | A removed replica's address, given to another, stopped the gateways |
 | [reversed-tester-overlooked](reversed-tester-overlooked.md) | A tester beyond the live neighbour counted as unusable |
 | [review-of-check-changes](review-of-check-changes.md) | Review of the changes to checks and tests |
+| [revocation-lags](revocation-lags.md) | A replica that is cut off shows its history to a revoked token |
 | [revocation-silences-detoured-neighbour](revocation-silences-detoured-neighbour.md) | A controller with no uplink and no valid peer key stayed silent |
 | [rolling-replacement-erases-history](rolling-replacement-erases-history.md) | A rolling replacement erased the history |
 | [rotation-blocks-removed-controllers-revocation](rotation-blocks-removed-controllers-revocation.md) | With two key generations, a removed controller ignored its empty grant |
