@@ -175,6 +175,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [early-open-mark-of-fuse-clears-fault](early-open-mark-of-fuse-clears-fault.md) | A fault behind an early open mark counted as clear |
 | [early-open-mark-overloads-backup](early-open-mark-overloads-backup.md) | A close after an early open mark overloaded a feeder, or could energize a fault |
 | [early-open-mark-shows-live-lateral-dead](early-open-mark-shows-live-lateral-dead.md) | A live lateral was called dead after an early open mark |
+| [early-open-mark-voids-hold-in-dead-time](early-open-mark-voids-hold-in-dead-time.md) | Below an early open mark, an open in a dead time held nothing |
 | [early-tie-mark-hides-later-fault](early-tie-mark-hides-later-fault.md) | An early closed mark of a tie hides a later fault |
 | [effects-omit-customers](effects-omit-customers.md) | Two effects counted too few customers |
 | [election-raises-carried-verdict](election-raises-carried-verdict.md) | An election briefly made a segment behind a silent recloser need a line test |
@@ -522,8 +523,8 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [open-mark-behind-unreported-close](open-mark-behind-unreported-close.md) | A fault after an unreported close counts as clear behind an open mark |
 | [open-mark-faults-laterals-after-temporary-fault](open-mark-faults-laterals-after-temporary-fault.md) | An open mark listed a healthy lateral as faulted, long after a temporary fault |
 | [open-mark-holds-no-unsensed-segment](open-mark-holds-no-unsensed-segment.md) | A marked open did not hold a segment with no sensor |
-| [open-mark-of-open-tie-hides-fault](open-mark-of-open-tie-hides-fault.md) | An open mark of an open tie kept a later closed mark from extending a fault |
 | [open-mark-makes-found-report-insufficient](open-mark-makes-found-report-insufficient.md) | After a marked open in a faulted zone, a found fault no longer restored it |
+| [open-mark-of-open-tie-hides-fault](open-mark-of-open-tie-hides-fault.md) | An open mark of an open tie kept a later closed mark from extending a fault |
 | [open-mark-unlists-tripped-manual-recloser](open-mark-unlists-tripped-manual-recloser.md) | An open mark took the load behind a tripped manual recloser off the outages |
 | [open-of-unmarked-tie-before-election](open-of-unmarked-tie-before-election.md) | An open beside a close with no mark held nothing |
 | [open-with-empty-battery-is-not-held](open-with-empty-battery-is-not-held.md) | Automation closed a switch that a crew had opened while its battery was empty |
@@ -724,6 +725,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [shared-loss-singles-out-manual-recloser](shared-loss-singles-out-manual-recloser.md) | A recloser with no controller counted as tripped, and its load as zero |
 | [shared-sag-unlists-blown-fuse](shared-sag-unlists-blown-fuse.md) | One lost datagram took a blown fuse off the outages |
 | [short-sequence-strands-load](short-sequence-strands-load.md) | A silent recloser with one or two shots stranded load |
+| [shot-ends-hold-of-operator-open](shot-ends-hold-of-operator-open.md) | A shot ended the hold of an operator's open |
 | [shown-faults-cleared](shown-faults-cleared.md) | Shown faults counted as clear |
 | [silence-across-marks-leaves-lateral-unproved](silence-across-marks-leaves-lateral-unproved.md) | Silence across both marks left a healthy lateral unproved |
 | [silence-after-upgrade-spreads-fault](silence-after-upgrade-spreads-fault.md) | Silence just after an upgrade made healthy segments faulted |

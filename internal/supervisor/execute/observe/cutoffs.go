@@ -18,6 +18,7 @@ func (o *Observer) holdCutOffSegments(sw grid.SwitchIndex) {
 	conducts := func(other grid.SwitchIndex) bool {
 		return other != sw && (o.Draft.IsClosed(other) || o.Draft.MayReclose(other))
 	}
+	mayConduct := func(other grid.SwitchIndex) bool { return conducts(other) || other != sw && o.Draft.MayConduct(other) }
 	mayBeTrip := !device.Remote && device.IsProtective() // The supply side of a blown fuse is live too.
 	for _, side := range device.Segments {
 		path := o.Walker.FindSupplyPath(conducts, side)
@@ -25,15 +26,17 @@ func (o *Observer) holdCutOffSegments(sw grid.SwitchIndex) {
 		// A close with no mark may supply a side that has no recorded path.
 		hasSupply := hasPath && o.hasReportedSupply(side, path) ||
 			!hasPath && o.IsLogged(sw) && o.Links.Link(sw).Status.Live[device.SideOf(side)]
-		if (!hasPath || !o.MayRegainSupply(side)) &&
-			(mayBeTrip || !hasSupply || o.hasCommandedClose(path, device.Across(side))) {
+		mayRegainSupply := o.MayRegainSupply(side) && (hasPath || o.Walker.FindSupplyPath(mayConduct, side) != nil)
+		if !mayRegainSupply && (mayBeTrip || !hasSupply || o.hasCommandedClose(path, device.Across(side))) {
 			continue
 		}
 		behind := o.Walker.WalkToSource(func(other grid.SwitchIndex, _ grid.SegmentIndex) bool { return conducts(other) },
 			device.Across(side))
 		if !behind.IsSupplied() {
 			o.droppedSegments = append(o.droppedSegments, state.ConvertIndexes[int32](behind.Segments)...)
-			return
+			if hasPath || hasSupply { // Otherwise either side may be the one with supply.
+				return
+			}
 		}
 	}
 }

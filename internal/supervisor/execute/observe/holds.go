@@ -274,7 +274,8 @@ func (o *Observer) holdUnexplainedOutages(sw grid.SwitchIndex) {
 	}
 }
 
-// holdDroppedSegments holds the dead ones of droppedSegments, whatever began their outages.
+// holdDroppedSegments holds the dead ones of droppedSegments, and requestedSegments, whatever began their outages.
+// A hold that exists begins anew, so that the late report of a supply from before the open does not end it.
 func (o *Observer) holdDroppedSegments() {
 	for _, sw := range o.cutOffSwitches {
 		if !o.Draft.IsClosed(sw) {
@@ -283,11 +284,16 @@ func (o *Observer) holdDroppedSegments() {
 	}
 	o.cutOffSwitches = nil
 	for _, index := range o.droppedSegments {
-		if segment := grid.SegmentIndex(index); !isOriginSettled(o.Draft.Segment(segment)) {
+		if segment := grid.SegmentIndex(index); o.Draft.Segment(segment).Origin != statepb.Origin_ORIGIN_RELEASED {
 			o.HoldSegment(segment)
 		}
 	}
-	o.droppedSegments = nil
+	for _, index := range o.requestedSegments {
+		if segment := grid.SegmentIndex(index); o.Draft.Segment(segment).Origin != statepb.Origin_ORIGIN_RELEASED {
+			o.holdPossiblyDeadSegment(segment)
+		}
+	}
+	o.droppedSegments, o.requestedSegments = nil, nil
 }
 
 // ReleaseSegment hands the present outage of segment to automation, whatever began it.

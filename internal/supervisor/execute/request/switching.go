@@ -15,7 +15,8 @@ func (h *Handler) CheckOperation(sw grid.SwitchIndex, closing bool) error {
 }
 
 // OperateSwitch starts a plan that moves one switch, which CheckOperation must allow.
-// A switch that an operator opens, and what that de-energizes, is held. The plan lists those segments, since a trip may de-energize them first.
+// A switch that an operator opens, and what that de-energizes, is held. The plan lists those segments, since a trip may de-energize them first,
+// or a reclose or the return of a source may supply them until the switch is open.
 func (h *Handler) OperateSwitch(sw grid.SwitchIndex, closing bool) uint64 {
 	var dropped []grid.SegmentIndex
 	if !closing {
@@ -28,7 +29,9 @@ func (h *Handler) OperateSwitch(sw grid.SwitchIndex, closing bool) uint64 {
 		// If only an unreported trip of sw explains their outage, this open cannot be ordered after it.
 		sides := h.Model.Switches[sw].Segments
 		if !h.Model.Switches[sw].IsProtective() || h.Draft.IsDead(sides[grid.From]) == h.Draft.IsDead(sides[grid.To]) {
-			dropped = slices.DeleteFunc(dropped, h.Draft.IsDead)
+			dropped = slices.DeleteFunc(dropped, func(segment grid.SegmentIndex) bool {
+				return h.Draft.IsDead(segment) && !h.MayRegainSupply(segment)
+			})
 		}
 	}
 	return h.releaser.StartSequence(statepb.Purpose_PURPOSE_OPERATOR, []plan.Step{{Switch: sw, Close: closing, UnderLoad: !closing}}, dropped)

@@ -1,0 +1,22 @@
+# A shot ended the hold of an operator's open
+
+**Found by** a tester (a model), on real processes. An operator opened a motor switch in a dead time. A shot failed while it travelled, and 3.5 s after the open, automation closed the tie onto what it had cut off. That breaks promise 8. `ec8eac45` does the same.
+
+**Cause.** The request held the dead segments at once, and left them out of its plan. Any supply ends a hold, and the shot was one. The open then held only the plan's segments.
+
+**Fix.** The plan keeps each segment that may regain supply by itself, so no automatic close reaches it while the plan runs. The report of the open begins each hold anew, and suspends one on a segment that is still logged as live.
+
+The sweep has one fault on a reclosing feeder, and an operator's open at a random time in its sequence. A sixth of the runs use DNP3.
+
+| build | radio | runs with a forbidden move |
+| --- | --- | --- |
+| before | reference | 56 of 400 |
+| the plan keeps the segments | reference | 0 of 400 |
+| the same | median 250 ms, p99 1.5 s, 15% loss | 4 of 400: a far segment reported the shot after the open |
+| each hold also begins anew | the same | 0 of 500 |
+
+**Cost.** A person's brief supply between the request and the report of the open no longer ends the hold.
+
+**Open.** In 7 of the first 400 runs, before and after, the load stays held although the auditor expects its restoration. In the one that was traced, a plan had opened a switch further up between the request and the open. A release restores it.
+
+**Tests.** The cases `shot-ends-hold-of-operator-open`, `late-shot-report-ends-hold-of-operator-open` and `late-shot-loss-escapes-hold-of-operator-open` fail without the fix.
