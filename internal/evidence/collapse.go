@@ -50,15 +50,21 @@ func (z *Zone) assessHiddenSupply(segment, section int, histories []history) (re
 		}
 		return Judgement{}
 	}
-	if slices.ContainsFunc(histories, func(h history) bool {
-		return h.Segment == segment && z.showsOutage(h) && (!h.MayCollapse || z.mayEndLatestSupply(h))
-	}) {
+	if z.showsLatestSupply(segment, histories) {
 		return Judgement{} // That switch has fallen silent since.
 	}
 	for index := range z.Terminals {
 		result.add(z.judgeHiddenEntry(&z.Terminals[index], false))
 	}
 	return result
+}
+
+// showsLatestSupply reports that a terminal of the dead segment holds the end of its latest possible supply. Otherwise
+// that supply may have shown only at another segment of the section, whose losses then count for this one too.
+func (z *Zone) showsLatestSupply(segment int, histories []history) bool {
+	return slices.ContainsFunc(histories, func(h history) bool {
+		return h.Segment == segment && z.showsOutage(h) && (!h.MayCollapse || z.mayEndLatestSupply(h))
+	})
 }
 
 // mayEndLatestSupply reports that the last loss of h may have followed z.EnergizedBy.

@@ -133,13 +133,15 @@ func (z *Zone) Assess(segment, section int) (result Judgement) {
 			result = z.assessBehindSilence(section)
 		}
 	}
+	hasOwnLosses := isSensed
 	if isSensed {
+		hasOwnLosses = z.showsLatestSupply(segment, histories)
 		result = z.assessHiddenSupply(segment, section, histories)
 	}
 	awaitsOwnReport := !isSensed &&
 		slices.ContainsFunc(z.Terminals, func(t Terminal) bool { return t.Segment == segment && !t.IsSilent })
 	for _, h := range histories {
-		for index := h.findFirstUnsettled(); index < len(h.Losses) && (h.Segment == segment || !isSensed); index++ {
+		for index := h.findFirstUnsettled(); index < len(h.Losses) && (h.Segment == segment || !hasOwnLosses); index++ {
 			loss := newReference(h, index)
 			if slices.ContainsFunc(histories, loss.isCoveredBy) {
 				continue
