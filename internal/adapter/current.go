@@ -32,7 +32,7 @@ func (a *Adapter) sampleLoad(now time.Duration) float32 {
 	e, amps := &a.evidence, a.points.GetCurrentA(a.image.values)
 	faultTime := a.getFaultTime()
 	lowestAmps := a.loadMeter.addSample(currentSample{now, amps}, now-faultTime)
-	if flaggedUntil := e.getFlaggedUntil(); e.isFlagged() || now-flaggedUntil <= faultTime && e.isPassageOpen {
+	if e.isFlagged() || now-e.getFlaggedUntil() <= faultTime && e.isPassageOpen == [2]bool{true, true} {
 		return float32(lowestAmps)
 	}
 	return float32(amps)

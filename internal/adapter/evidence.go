@@ -55,8 +55,8 @@ type evidence struct {
 	passedAt, flaggedAt, lostAt, returnedAt time.Duration
 	// passedAtMS is the device's time of the latest passage.
 	passedAtMS uint64
-	// isPassageOpen means that the latest passage belongs to the latest supply.
-	isPassageOpen bool
+	// isPassageOpen means that the latest passage belongs to the latest supply, by side.
+	isPassageOpen [2]bool
 	// lostAtMS is the device's time of the latest recorded loss of each side.
 	lostAtMS [2]uint64
 	// trippedAt is the time of a rise of `tripped` that no open has followed yet.
@@ -180,11 +180,28 @@ func (e *evidence) takeSettledChanges(provedAt time.Duration) (settled []change)
 		}
 	}
 	// The flags could then belong to another loss, or the return to an earlier sign of supply.
-	if slices.ContainsFunc(rest, func(c change) bool { return c.isOn }) || hasRepeatedLoss(e.pending) {
+	if slices.ContainsFunc(rest, func(c change) bool { return c.isOn }) && mayShowNewSupply(e.pending) ||
+		hasRepeatedLoss(e.pending) {
 		return nil
 	}
 	e.pending = rest
 	return settled
+}
+
+// mayShowNewSupply reports a close in changes, or a flag that may belong to the supply of a side that was dead before
+// them. A side that loses its voltage and regains it, as the supply side at a trip on a bolted fault, is no such side.
+func mayShowNewSupply(changes []change) bool {
+	var hasLost [2]bool
+	hasPassage := slices.ContainsFunc(changes, change.isPassage)
+	for _, c := range changes {
+		switch side := slices.Index(voltageSignals, c.signal); {
+		case c.isLoss():
+			hasLost[side] = true
+		case c.isClose(), c.isReturn() && hasPassage && !hasLost[side], c.isPassage() && c.isHeld() && hasLost == [2]bool{}:
+			return true
+		}
+	}
+	return false
 }
 
 // findUndeterminedLevel returns a level signal that has no state, or "". Contacts may be between positions in a move.
@@ -293,8 +310,8 @@ func (a *Adapter) recordChanges(now time.Duration, changes []change) {
 	for _, c := range changes {
 		if c.isPassage() {
 			event := a.beginEvent(now)
-			e.passedAt, e.isPassageOpen, event.Passage, event.HasSag = now, true, passagesBySignal[c.signal], true
-			e.passedAtMS = c.timeMS
+			e.passedAt, event.Passage, event.HasSag = now, passagesBySignal[c.signal], true
+			e.passedAtMS, e.isPassageOpen = c.timeMS, [2]bool{true, true}
 			a.recordEvent(event)
 		}
 	}
@@ -308,7 +325,7 @@ func (a *Adapter) recordChanges(now time.Duration, changes []change) {
 		case side < 0:
 			continue
 		case c.isOn:
-			e.isPassageOpen = e.isPassageOpen && e.passedAt == now && !hasLost[side]
+			e.isPassageOpen[side] = e.isPassageOpen[side] && e.passedAt == now && !hasLost[side]
 			e.returnedAt, event.Live[side] = now, true
 		default:
 			// No device reports a sag, and a loss without one would count as no trip's.

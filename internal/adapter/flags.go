@@ -84,7 +84,9 @@ func (a *Adapter) findLastingPassage(now time.Duration, changes []change) pointm
 	if index < 0 || a.isWithLatestPassage(now, changes[index]) || slices.ContainsFunc(changes, change.isPassage) {
 		return ""
 	}
-	isRelatching := e.latestFlag.hasRelatched && a.mayBeRelatching(now, changes[index].timeMS)
+	// The device may date the loss up to its report time after the end of the current.
+	lostAfterMS := changes[index].timeMS - min(changes[index].timeMS, uint64(a.points.ReportTime.Milliseconds()))
+	isRelatching := e.latestFlag.hasRelatched && a.mayBeRelatching(now, lostAfterMS)
 	isMetered := e.lostAt < e.passedAt && a.isApartFromLatestPassage(changes[index]) &&
 		changes[index].heldSince-a.faultMeter.faultCurrentAt <= a.config.SenseTime
 	if !isRelatching && !isMetered {
@@ -146,7 +148,7 @@ func (a *Adapter) findAmbiguity(now time.Duration, changes []change) string {
 	case hasPassage && hasRepeatedLoss(changes):
 		return "voltage was lost twice with one rise of a fault flag"
 	case hasPassage || lossIndex < 0:
-	case a.isWithLatestPassage(now, changes[lossIndex]) && e.isPassageOpen && !hasReturn: // The same trip.
+	case a.isWithLatestPassage(now, changes[lossIndex]) && e.sharesSupplyWithPassage(changes): // The same trip.
 	case a.faultMeter.hasFaultEnded && a.isApartFromLatestPassage(changes[lossIndex]):
 	case e.isFlagged() || now-e.flaggedAt <= window:
 		return "voltage was lost while a fault flag was still set"
@@ -156,6 +158,20 @@ func (a *Adapter) findAmbiguity(now time.Duration, changes []change) string {
 		return "a fault flag may have been reset shortly before the loss of voltage"
 	}
 	return ""
+}
+
+// sharesSupplyWithPassage reports that each loss in changes ends the supply that had the latest passage. The other side
+// may have its voltage back by then, as the supply side of a switch that has tripped on a bolted fault.
+func (e *evidence) sharesSupplyWithPassage(changes []change) bool {
+	isOpen := e.isPassageOpen
+	for _, c := range changes {
+		if side := slices.Index(voltageSignals, c.signal); c.isReturn() {
+			isOpen[side] = false
+		} else if c.isLoss() && !isOpen[side] {
+			return false
+		}
+	}
+	return true
 }
 
 // hasRepeatedLoss reports that one side loses its voltage more than once in changes.
