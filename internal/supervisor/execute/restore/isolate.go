@@ -17,7 +17,8 @@ func (v *planView) isolateFaults() {
 		if v.awaitsReturn(segment) || v.awaitsLockout(segment) {
 			continue
 		}
-		if v.segments[index].holdsFault || v.segments[index].verdict == estimate.Pending && !v.isUnsettled(segment) || v.bordersUnreportedOutage(segment) {
+		isOverdue := v.segments[index].verdict == estimate.Pending && !v.isUnsettled(segment) && !v.awaitsSourceDelay(segment)
+		if v.segments[index].holdsFault || isOverdue || v.bordersUnreportedOutage(segment) {
 			faults = append(faults, segment)
 		} else if v.segments[index].verdict == estimate.Doubtful {
 			doubtful = append(doubtful, segment)

@@ -183,7 +183,8 @@ func (v *planView) excludeUnsettled() {
 		v.segments[index].isExcluded = unexplained != grid.None
 		// No report ends the doubt about a switch in its dead time.
 		awaitsPosition := unexplained != grid.None && !v.Contacts.IsSilent(unexplained) && !v.Draft.MayReclose(unexplained)
-		if v.isUnsettled(segment) || v.awaitsReturn(segment) || v.awaitsTestExtent(segment) || awaitsPosition ||
+		if v.isUnsettled(segment) || v.awaitsSourceDelay(segment) || v.awaitsReturn(segment) ||
+			v.awaitsTestExtent(segment) || awaitsPosition ||
 			len(v.listUncheckedWitnesses(segment)) > 0 {
 			unsettled = append(unsettled, segment)
 		}

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 )
 
@@ -33,6 +34,20 @@ func (v *planView) isolateLostSources() {
 		v.getSegment(segment).isExcluded = true
 	}
 	v.retryStuckOpens(zone)
+}
+
+// awaitsSourceDelay reports a pending segment that closed switches join to a lost source whose delay has yet to pass.
+// That loss explains its outage, so a controller that falls silent meanwhile is no reason to isolate it.
+func (v *planView) awaitsSourceDelay(segment grid.SegmentIndex) bool {
+	if s := v.getSegment(segment); !v.Draft.HasLostSource() || s.verdict != estimate.Pending || s.holdsFault {
+		return false
+	}
+	path := v.Walker.FindSupplyPath(v.Draft.IsClosed, segment)
+	if path == nil {
+		return false
+	}
+	source := v.GetBreakerSource(path[len(path)-1])
+	return source != grid.None && v.Draft.IsSourceLost(source) && !v.Draft.GetSourceLoss(source).Lasting
 }
 
 // awaitsBreakerOpen reports that segment heads a feeder whose breaker is closed, and has no command, although its
