@@ -165,6 +165,9 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [early-closed-mark-masks-open-mark](early-closed-mark-masks-open-mark.md) | A supply by an early closed mark hid a fault behind an open mark |
 | [early-cut-divides-retest](early-cut-divides-retest.md) | An early cut divided the segments of a running retest |
 | [early-flag-ends-adapter-history](early-flag-ends-adapter-history.md) | A flag long before a loss ended the adapter's history |
+| [dnp3-source-dip-switches-within-delay](dnp3-source-dip-switches-within-delay.md) | Over DNP3, a dip of a source started switching within its delay |
+| [hidden-shot-clears-segment-behind-manual-switch](hidden-shot-clears-segment-behind-manual-switch.md) | A shot with no voltage left a segment behind a manual switch clear |
+| [trip-on-bolted-fault-ends-adapter-history](trip-on-bolted-fault-ends-adapter-history.md) | A recloser's trip on a bolted fault ended its adapter's history |
 | [early-fuse-mark-erases-possible-trip](early-fuse-mark-erases-possible-trip.md) | An early closed mark of a fuse erased its possible trip |
 | [early-fuse-mark-overruled](early-fuse-mark-overruled.md) | A fuse that was marked closed before its close counted as open after it |
 | [early-mark-ends-unsensed-hold](early-mark-ends-unsensed-hold.md) | An early closed mark ended the hold of a segment with no controller |

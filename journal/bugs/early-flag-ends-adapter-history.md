@@ -44,3 +44,16 @@ In each, a dip of 30 ms ends within `sense_ms` before the trip. The trip then co
 | The margin for "ended" was twice the device's own `report_ms`. | With 300 ms at the entry and 20 at the exit, a tie closed onto a second fault. | The margin above | `TestMeterShowsWhetherAFlaggedFaultHasEnded` |
 | "Lasted" had no margin. | A trip just under `sense_ms` gave two passages at one switch and one at the next, so healthy zones were `faulted`. | They are `unproved` again. Flags that rise again still have that band, as they had before. | The same |
 | An open switch kept its history if its last passage had had a loss. | A breaker with a flag that was still latched reported its open before the loss, and a tie closed onto the fault. | Undone | `TestLossAfterAnOpenWithALatchedFlagEndsTheHistory` |
+
+## The band near the sense time
+
+Five of the 700 seeds of `fuzz --single-fault --devices dnp3` from 93000001 still strand load by this band. Three have trips of 250 to 320 ms with `sense_ms` 250.
+Two have trips of 80 and 138 ms, and a `report_ms` near half of `sense_ms`: a loss is recorded up to twice `report_ms` after it happens, so the band begins that much earlier.
+
+Three ways to close it were examined on paper, and none was built.
+
+| option | why not |
+| --- | --- |
+| Count a metered current in the band as a second passage | Each switch measures the age by itself. At any threshold, one can count two passages where its neighbour counts one, which lists a healthy zone as `faulted`, as it did above. |
+| Date the loss by its first poll | The event would precede readings that the controller has already sent as complete. |
+| Record a passage only once the meter shows its end, as a native indicator does | It is the only one without a threshold. It needs `on_above` on every device of a feeder, and the wait for a recloser's trip rests on the early passage. That is a new design. |
