@@ -4,7 +4,7 @@
 
 **Cause.** `holdCutOffSegments` sought the side that may regain supply along recorded positions, and took the unproved mark as open.
 
-**Fix.** That path may cross any switch that may conduct. If only such paths exist, on both sides, both are held. The case failed 4 of 16 seeds before, and none after.
+**Fix.** That path may cross a manual switch that may conduct. A first version crossed ties in doubt too, and held the supply side of a mark after a restart (`open-mark-beside-doubted-tie-holds-supply-side`). If only such paths exist, on both sides, both are held. The case failed 4 of 16 seeds before, and none after.
 
 **Cost.** A release in that last case.
 

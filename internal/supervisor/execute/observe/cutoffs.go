@@ -18,7 +18,9 @@ func (o *Observer) holdCutOffSegments(sw grid.SwitchIndex) {
 	conducts := func(other grid.SwitchIndex) bool {
 		return other != sw && (o.Draft.IsClosed(other) || o.Draft.MayReclose(other))
 	}
-	mayConduct := func(other grid.SwitchIndex) bool { return conducts(other) || other != sw && o.Draft.MayConduct(other) }
+	mayConduct := func(other grid.SwitchIndex) bool {
+		return conducts(other) || other != sw && o.Draft.MayBeClosedByHand(other)
+	}
 	mayBeTrip := !device.Remote && device.IsProtective() // The supply side of a blown fuse is live too.
 	for _, side := range device.Segments {
 		path := o.Walker.FindSupplyPath(conducts, side)
