@@ -73,6 +73,7 @@ func TestOpenDSSRefusesWhatItDoesNotApply(t *testing.T) {
 		{"New Storage.s bus1=n3 %cutout=40 varfollowinverter=y kvar=9", "storage.s: its idling loss is above %cutin"},
 		{"CalcVoltageBases\nTransformer.step.leadlag=lead", `transformer.step: leadlag is "lead", which OpenDSS ignores`},
 		{"New Capacitor.c n3\nNew CapControl.k Line.far 1 c\nOpen Capacitor.c 1", "capcontrol.k: may close capacitor.c again"},
+		{"Edit Line.span geometry=pole\nEdit LineGeometry.pole cond=1 x=-9", "linegeometry.pole: x is set after line.span"},
 		{"New SwtControl.w Line.far action=open lock=yes", `swtcontrol.w: action is "open", which OpenDSS ignores`},
 		{"New SwtControl.w Line.far lock=yes state=open", `swtcontrol.w: state is "open", which OpenDSS ignores`},
 		{"New SwtControl.w Line.far action=open\nSet controlmode=off", `swtcontrol.w: action is "open", which OpenDSS`},

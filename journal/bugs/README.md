@@ -154,6 +154,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [diverged-peer-counts-as-proof](diverged-peer-counts-as-proof.md) | A diverged replica that never restarted blocks the election |
 | [diverged-replica-completes-no-majority](diverged-replica-completes-no-majority.md) | A replica that holds a lost write completed no majority |
 | [diverged-replica-waits-for-log-index](diverged-replica-waits-for-log-index.md) | A replica with lost automatic entries could not rejoin an idle log |
+| [dnp3-source-dip-switches-within-delay](dnp3-source-dip-switches-within-delay.md) | Over DNP3, a dip of a source started switching within its delay |
 | [doubtful-fuse-blamed-on-radio](doubtful-fuse-blamed-on-radio.md) | An outage behind two fuses was blamed on the radio |
 | [dropped-events-tighten-verdicts](dropped-events-tighten-verdicts.md) | Dropping events made verdicts stricter |
 | [earlier-controller-rejects-new-grant](earlier-controller-rejects-new-grant.md) | A controller of the previous release rejected every grant beside a revoked one |
@@ -165,9 +166,6 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [early-closed-mark-masks-open-mark](early-closed-mark-masks-open-mark.md) | A supply by an early closed mark hid a fault behind an open mark |
 | [early-cut-divides-retest](early-cut-divides-retest.md) | An early cut divided the segments of a running retest |
 | [early-flag-ends-adapter-history](early-flag-ends-adapter-history.md) | A flag long before a loss ended the adapter's history |
-| [dnp3-source-dip-switches-within-delay](dnp3-source-dip-switches-within-delay.md) | Over DNP3, a dip of a source started switching within its delay |
-| [hidden-shot-clears-segment-behind-manual-switch](hidden-shot-clears-segment-behind-manual-switch.md) | A shot with no voltage left a segment behind a manual switch clear |
-| [trip-on-bolted-fault-ends-adapter-history](trip-on-bolted-fault-ends-adapter-history.md) | A recloser's trip on a bolted fault ended its adapter's history |
 | [early-fuse-mark-erases-possible-trip](early-fuse-mark-erases-possible-trip.md) | An early closed mark of a fuse erased its possible trip |
 | [early-fuse-mark-overruled](early-fuse-mark-overruled.md) | A fuse that was marked closed before its close counted as open after it |
 | [early-mark-ends-unsensed-hold](early-mark-ends-unsensed-hold.md) | An early closed mark ended the hold of a segment with no controller |
@@ -281,6 +279,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [healthy-segment-advised-to-repair](healthy-segment-advised-to-repair.md) | A healthy segment was sent for repair |
 | [heartbeat-removes-supply-path](heartbeat-removes-supply-path.md) | A heartbeat made a clear segment unproved while reports were on their way |
 | [held-switch-released-by-unrelated-close](held-switch-released-by-unrelated-close.md) | An unrelated close released a held switch |
+| [hidden-shot-clears-segment-behind-manual-switch](hidden-shot-clears-segment-behind-manual-switch.md) | A shot with no voltage left a segment behind a manual switch clear |
 | [high-forecast-excuses-cold-load](high-forecast-excuses-cold-load.md) | A forecast that was too high let cold load overload a feeder |
 | [history-accepts-unknown-feeder](history-accepts-unknown-feeder.md) | The history of a misspelled feeder was empty |
 | [history-calls-hand-open-isolation](history-calls-hand-open-isolation.md) | The history said that an open by hand isolated a fault |
@@ -833,6 +832,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [trip-explains-open-of-unmarked-tie](trip-explains-open-of-unmarked-tie.md) | A trip explained the open of an unmarked tie |
 | [trip-filed-under-earlier-incident](trip-filed-under-earlier-incident.md) | A trip was filed under an earlier incident |
 | [trip-just-after-new-cabinets-beside-hold](trip-just-after-new-cabinets-beside-hold.md) | Clock drift raises a verdict 32 s after new cabinets |
+| [trip-on-bolted-fault-ends-adapter-history](trip-on-bolted-fault-ends-adapter-history.md) | A recloser's trip on a bolted fault ended its adapter's history |
 | [trip-raises-capacitor-current](trip-raises-capacitor-current.md) | A trip and a falling forecast overload a capacitor's line |
 | [trip-with-no-flag-shows-on-one-side](trip-with-no-flag-shows-on-one-side.md) | A recloser's trip onto a bolted fault left its load side clear |
 | [two-advised-closes-overload-backup](two-advised-closes-overload-backup.md) | One answer advised two closes by hand on the same headroom |

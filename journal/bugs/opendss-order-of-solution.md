@@ -23,9 +23,12 @@ Each round of fixes was followed by new scripts, whose failures were shrunk by l
 **Result.** One of the 2,000 scripts from seed 500001 still differed, by the rule for `vmin`. With that fixed, none of the 2,000 from seed 600001 differs: 1,926 match, 68 are refused by name, and the engine does not converge on 6.
 Most refusals are moves of a locked `SwtControl`, which the generator draws often. The generator draws no fuse and no line spacing, and few orders of commands, so other differences may remain.
 
+A tester (a model) then found three more. A `SwtControl` that was disabled after its `Solve` had not moved, so an open switch came in closed. An edit of a geometry after its use was ignored, and is now refused.
+The third was a regression of the fix: a suppressed `action` was refused although an `Open` command had the same effect. Each has a case in those tests.
+
 ## Published feeders
 
-The networks of the feeders below were compared before the last three fixes, and were then byte for byte those of the earlier importer. The feeders are from `dss-extensions/electricdss-tst`. The engine ran each master file, and then solved again at constant power.
+The 101 scripts of `dss-extensions/electricdss-tst` that imported before these fixes give the same networks, byte for byte. The engine ran each master file below, and then solved again at constant power.
 
 | feeder | largest voltage error |
 | --- | --- |

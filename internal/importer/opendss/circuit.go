@@ -34,6 +34,9 @@ type circuit struct {
 	shuntByObject  map[*dss.Object]*shunt
 	lineCodes      map[referenceKey]*conductors
 	isChecked      map[*dss.Object]bool
+	hasLateEdit    map[*dss.Object]bool
+	// ignoredMoves holds, by SwtControl, a last request to move that a lock or controlmode=off suppresses.
+	ignoredMoves map[*dss.Object]value
 
 	// voltageLimits holds the lower limits that options and loads state.
 	voltageLimits []value
@@ -101,7 +104,8 @@ func newCircuit(script *dss.Script, problems *input.Error, addNote func(string, 
 		script: script, problems: problems, addNote: addNote, busByName: map[string]*bus{},
 		branchByObject: map[*dss.Object]*branch{}, shuntByObject: map[*dss.Object]*shunt{},
 		lineCodes: map[referenceKey]*conductors{}, isChecked: map[*dss.Object]bool{}, stopTime: scriptEndTime,
-		capacitorStates: map[string]capacitorControlState{},
+		capacitorStates: map[string]capacitorControlState{}, ignoredMoves: map[*dss.Object]value{},
+		hasLateEdit: map[*dss.Object]bool{},
 	}
 }
 

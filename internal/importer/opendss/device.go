@@ -48,6 +48,7 @@ func (c *circuit) readDevice(object *dss.Object) {
 		device.ResetS = resetS
 	}
 	element := c.script.FindObject(target)
+	c.refuseIgnoredMove(object, c.branchByObject[element])
 	switch b := c.branchByObject[element]; {
 	case !c.isEnabled(object):
 	case element == nil:

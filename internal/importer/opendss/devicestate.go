@@ -48,15 +48,15 @@ func (d *deviceState) insertMove(p dss.Property) {
 // at the next Solve that has controls on. It returns the times of the latter moves.
 func (c *circuit) insertDeviceMoves(object *dss.Object) (delayedMoves []controlTime) {
 	d, isSwitchControl := deviceState{terminal: "1"}, object.Class == "swtcontrol"
-	delayS, isLocked := 120.0, false
+	delayS, isLocked, isEnabled, enabledCommand := 120.0, false, true, 0
 	// pending awaits a Solve, and ignored is the last request to move, if a lock or controlmode=off suppresses it.
 	var pending, ignored *value
 	requestsOpen := func(v *value) bool { return slices.Contains(parseOpenStates(*v), true) }
 	applyPending := func(nextCommand int) {
-		if pending == nil || !c.isEnabled(object) {
+		if pending == nil || !isEnabled {
 			return
 		}
-		move, hasSolve := c.findControlledSolve(pending.Command)
+		move, hasSolve := c.findControlledSolve(max(pending.Command, enabledCommand))
 		if move.delayS = delayS; move.Command > nextCommand {
 			return
 		}
@@ -80,6 +80,8 @@ func (c *circuit) insertDeviceMoves(object *dss.Object) (delayedMoves []controlT
 				d.target = c.script.FindObject(v.Value)
 			case v.Name == "monitoredterm" || v.Name == "switchedterm":
 				d.terminal = v.Value
+			case v.Name == "enabled":
+				isEnabled, enabledCommand = v.parseBool(), v.Command
 			case isSwitchControl && v.Name == "delay":
 				delayS = v.parseNumber()
 			case isSwitchControl && v.Name == "lock":
@@ -106,11 +108,19 @@ func (c *circuit) insertDeviceMoves(object *dss.Object) (delayedMoves []controlT
 		}
 	}
 	applyPending(math.MaxInt)
-	if ignored != nil && requestsOpen(ignored) != d.isOpen[0] && c.isEnabled(object) && !c.isReplay() {
-		ignored.reportProblem("is %.80q, which OpenDSS ignores under lock=yes or controlmode=off; "+
-			"set state before lock", ignored.Value)
+	if ignored != nil && requestsOpen(ignored) != d.isOpen[0] && isEnabled && !c.isReplay() {
+		c.ignoredMoves[object] = *ignored
 	}
 	return delayedMoves
+}
+
+// refuseIgnoredMove reports a request of a SwtControl that OpenDSS ignores, unless another command has left its target
+// in that position. target is nil if it is no line or transformer.
+func (c *circuit) refuseIgnoredMove(object *dss.Object, target *branch) {
+	v, isIgnored := c.ignoredMoves[object]
+	if isIgnored && (target == nil || slices.Contains(parseOpenStates(v), true) != target.isOpen) {
+		v.reportProblem("is %.80q, which OpenDSS ignores under lock=yes or controlmode=off; set state before lock", v.Value)
+	}
 }
 
 // findControlledSolve returns the first Solve from command on that has controls on, and whether there is one.

@@ -77,3 +77,22 @@ func findIgnoredLayoutEdit(values []value) (ignored *value) {
 	}
 	return ignored
 }
+
+// refuseLateEdit reports an edit of the shared object that follows v, its use, and that OpenDSS still applies.
+// It copies a code and a rating at their use, but reads a geometry only when it builds its matrix, and a curve always.
+func (v value) refuseLateEdit(object *dss.Object) {
+	if object.Class == "linecode" || object.Class == "xfmrcode" {
+		return
+	}
+	for _, p := range slices.Backward(object.Properties) {
+		edit := value{p, object, v.circuit}
+		switch {
+		case p.Command <= v.Command || v.circuit.hasLateEdit[object]:
+			return
+		case slices.Contains([]string{"normamps", "emergamps", "seasons", "ratings", "linetype"}, p.Name):
+		case object.Class == "xycurve" || !edit.followsBuild(v.Command):
+			v.circuit.hasLateEdit[object] = true
+			edit.reportProblem("is set after %v uses it, which is not supported; set it before %v", v.object, v.Location)
+		}
+	}
+}

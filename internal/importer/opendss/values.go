@@ -184,6 +184,7 @@ func (v value) findReference(class string) (values []value, key referenceKey) {
 		return nil, key
 	}
 	v.circuit.refuseUnsupported(object)
+	v.refuseLateEdit(object)
 	values = slices.DeleteFunc(v.circuit.listValues(object), func(p value) bool { return p.Command > v.Command })
 	return values, referenceKey{object, len(values)}
 }
