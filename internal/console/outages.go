@@ -169,7 +169,8 @@ func (s feederSurveyor) describeFault(alarm *fenmarkv1.Alarm, row *outageRow, is
 }
 
 // mayLieElsewhere reports that fault may be only part of a suspect zone: no line test has failed on it alone, and an
-// open switch separates it from another suspect on the trunk with the same incident.
+// open switch separates it from another suspect on the trunk with the same incident, or from one that has been reported
+// repaired and restored.
 func (s feederSurveyor) mayLieElsewhere(fault []grid.SegmentIndex) bool {
 	if slices.ContainsFunc(fault, func(segment grid.SegmentIndex) bool {
 		return s.current.Segment(segment).Condition == statepb.Condition_CONDITION_FAULTED ||
@@ -178,9 +179,13 @@ func (s feederSurveyor) mayLieElsewhere(fault []grid.SegmentIndex) bool {
 		return false
 	}
 	reported := s.advisor.ListReported(fault)
-	return slices.ContainsFunc(s.deadSegments, func(other grid.SegmentIndex) bool {
+	own := s.current.Segment(fault[0])
+	return slices.ContainsFunc(s.model.Feeders[s.feeder].Segments, func(other grid.SegmentIndex) bool {
 		record := s.current.Segment(other)
-		return state.HasHeldFault(record) && record.Incident == s.current.Segment(fault[0]).Incident &&
+		isSuspect := record.Dead && state.HasHeldFault(record) && record.Incident == own.Incident
+		isRestored := !record.Dead && record.RepairedMs != 0 && record.RepairedMs >= own.DeadBeforeMs &&
+			record.PreviousIncident == own.Incident
+		return (isSuspect || isRestored) &&
 			!s.current.Laterals.Contains(other) && !slices.Contains(fault, other) && !slices.Contains(reported, other)
 	})
 }

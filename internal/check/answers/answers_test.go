@@ -170,6 +170,15 @@ func TestEachPartOfASuspectZoneIsOnlyAPossibleFault(t *testing.T) {
 	}
 }
 
+func TestLastPartOfASuspectZoneStaysAPossibleFaultAfterTheRepair(t *testing.T) {
+	network := strings.Replace(networkText, `"id": "s1",`, `"id": "s1", "indicator": "none",`, 1)
+	result := Check(playEvents(t, network, "60",
+		`{"at_s": 20, "type": "fault", "bus": "a2"}, {"at_s": 21, "type": "repair", "bus": "a2"}`))
+	if len(result.Falsehoods) > 0 || result.ComparedCounts["alarms"] == 0 {
+		t.Errorf("the falsehoods are %q among %v, expected none", result.Falsehoods, result.ComparedCounts)
+	}
+}
+
 func TestOpenOfTheTieThatBackfeedsALostSourceDropsItsLoad(t *testing.T) {
 	network := strings.Replace(networkText, `"id": "tie",`, `"id": "tie", "remote": false,`, 1)
 	run := playEvents(t, network, "60", `{"at_s": 5, "type": "manual_switch", "switches": ["tie"], "position": "closed"},
