@@ -248,3 +248,15 @@ func TestStatedEndCountsEachCustomerOnce(t *testing.T) {
 		t.Errorf("the trend is %v, expected it to end with 0", peaks)
 	}
 }
+
+func TestSilentSensorDoesNotLengthenAnUnsensedOutage(t *testing.T) {
+	model, err := grid.Parse("network", []byte(strings.NewReplacer(`"to": "a"`, `"to": "a", "reclose_s": [0.8, 5], "line_test": false`,
+		`"to": "b"`, `"to": "b", "remote": false`, `"to": "c"`, `"to": "c", "remote": false`).Replace(lineText)))
+	check(t, err)
+	played, err := scenario.Parse("scenario", []byte(`{"format": "fenmark-scenario/1", "duration_s": 60, "events": [
+		{"at_s": 5, "type": "fault", "bus": "a", "clears_after": 1},
+		{"at_s": 5.5, "type": "radio_down", "switches": ["s3"], "for_s": 10}]}`), model)
+	check(t, err)
+	_, actual, expected := playScenario(t, model, played, 1)
+	expectSameInterruptions(t, actual, expected, time.Second)
+}

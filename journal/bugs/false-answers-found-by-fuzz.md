@@ -6,6 +6,7 @@ Found by the [check of answers](../true-answers.md), in `fuzz` and in `ice-days`
 | --- | --- | --- | --- |
 | One open mark began an incident for each segment behind it. | A segment shared a neighbour's incident only through a reported loss. | One with no reported loss takes the incident that a joined one has just got. | `TestOpenMarkBeforeAnyReportIsOneIncident` |
 | Each part of a suspect zone had the alarm "Fault in". | Isolating opens divide the zone, and each part was described alone. | It says "Possible fault" while another part has the same incident. | `TestEachPartOfASuspectZoneIsOnlyAPossibleFault` |
+| After the repair of one such part, the other had the alarm "Fault in" (seed 82001604). | Only dead parts counted. | So does a restored part whose repair report followed the outage. | `TestLastPartOfASuspectZoneStaysAPossibleFaultAfterTheRepair` |
 | The report listed a patrolled, healthy segment as faulted. | Every repair report counted as a fault. | The record says whether anything placed a fault there. | `TestPatrolOfAHealthySegmentRecordsNoFault` |
 | An interruption began 6 s early. | A paused controller echoed an old stamp, and a start could only move earlier. | A bound on the age moves it later too. | `TestStartOfAnOutageThatAPauseHasDatedEarlyIsCorrected` |
 | A loss of a source with no leader was two incidents. | Outages that had ended were not moved to the source's incident. | A correction takes the incident of a loss, or of a present outage, with the same start. | `TestLossOfASourceThatEndsWithNoLeaderIsOneIncident` |
@@ -25,8 +26,13 @@ A new leader with another wall clock logs the step only once two cabinets have a
 A step forward waits up to 3 s to be told from a suspend, and is lost if the model changes meanwhile (default seed 5812308).
 A correction would have to wait for a dated status, with a schedule that outlasts an election. That was not built. `TestSuspendOfTheReplicasShiftsNoInterruption` is expected to fail.
 
-## Open: `silent-sensor-lengthens-unsensed-outage`
+## `silent-sensor-lengthens-unsensed-outage`
 
-Its case, whose name begins with `answer-`, is expected to fail.
+A suspect with no sensor stays logged as dead after a reclose until all its joined sensors have shown a lasting supply. With one of them silent, its 1.2 s were reported as 10.4 s.
+In `ice-days`, a late report located the fault there after the supply had returned, which added an outage of 4.5 s that never happened.
 
-A segment with no sensor stays logged as dead after a reclose until the silent controller of its zone reports. It follows the corrections of the zone's first sensed segment, which has none, so its 1.2 s stay 10.4 s.
+**Fix.** Once such a segment is live, its outage ends with that of its joined sensors, or is withdrawn if it began later. `TestSilentSensorDoesNotLengthenAnUnsensedOutage` shows the first.
+The second has no test of its own: `bench ice-days --mode simulate --runs 1 --seed 1 --feeders 16 --duration 4h` had five wrong answers, and has none.
+
+**Still open, as `silent-sensor-names-unsensed-fault`.** The corrected outage keeps the fault of the one that it replaces, so the report names that segment although the reclose held.
+A rule by duration would drop the fault of a real repair behind a silent radio. The correction needs a field of its own, in the log and in the stored events. The case `answer-silent-sensor-lengthens-unsensed-outage` is expected to fail.

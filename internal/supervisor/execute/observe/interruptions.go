@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 )
 
 // Segment.dead is what the leader believed at the time. It may be inferred, late, or miss a brief supply. This file compares
@@ -270,12 +271,44 @@ func (o *Observer) matchesStart(outage estimate.Outage, startMS int64) bool {
 // addCorrection logs correction for segment, and for those that it represents.
 func (o *Observer) addCorrection(e *estimate.Estimate, segment grid.SegmentIndex, correction statepb.OutageCorrection) {
 	for member := range o.iterateRepresented(e, segment) {
-		correction.Segment = int32(member)
-		o.Draft.AddOutageCorrection(correction)
-		if !correction.Refutes {
-			o.Draft.UpdateSegment(member, func(record *statepb.Segment) {
-				state.SetLastInterruption(record, correction.Incident, correction.StartWallMs, correction.EndWallMs)
-			})
+		o.putCorrection(member, correction)
+	}
+}
+
+func (o *Observer) putCorrection(segment grid.SegmentIndex, correction statepb.OutageCorrection) {
+	correction.Segment = int32(segment)
+	o.Draft.AddOutageCorrection(correction)
+	if !correction.Refutes {
+		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+			state.SetLastInterruption(record, correction.Incident, correction.StartWallMs, correction.EndWallMs)
+		})
+	}
+}
+
+// shareOutageEnd follows the recording of the supply of a segment, whose record until then is before. A suspect with no
+// sensor counts as dead until all its joined sensors have shown a lasting supply, but its outage ended with theirs.
+func (o *Observer) shareOutageEnd(e *estimate.Estimate, before *statepb.Segment) {
+	segment := grid.SegmentIndex(before.Index)
+	if !before.Dead || o.Draft.IsDead(segment) || o.Draft.Laterals.Contains(segment) {
+		return
+	}
+	last, endMS := o.Draft.Segment(segment).LastInterruption, int64(0)
+	isShared := e.Timeline.AreJoinedSensors(e.Timeline.GetSegment(segment), func(sensor *timeline.Segment) bool {
+		record := o.Draft.Segment(sensor.Index)
+		endMS = max(endMS, record.LastInterruption.GetEndWallMs())
+		return !record.Dead && last.GetIncident() != 0 && record.LastInterruption.GetIncident() == last.GetIncident()
+	})
+	if !isShared || !isMuchEarlier(endMS, last.GetEndWallMs()) {
+		return
+	}
+	for member := range o.iterateRepresented(e, segment) {
+		if member != segment && (!o.Draft.Laterals.Contains(member) || o.Draft.Laterals.GetAnchor(member) != segment) {
+			continue // It has joined sensors of its own.
+		}
+		o.putCorrection(member, statepb.OutageCorrection{Refutes: true})
+		// A late report can locate the fault after the supply has returned. That outage never happened.
+		if startMS := state.GetOutageStartMS(before); startMS < endMS {
+			o.putCorrection(member, statepb.OutageCorrection{Incident: last.Incident, StartWallMs: startMS, EndWallMs: endMS})
 		}
 	}
 }

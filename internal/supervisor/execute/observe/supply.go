@@ -222,6 +222,7 @@ func (o *Observer) recordChangedSection(s *sectionSupply) {
 		o.reconcileOutages(s.estimate, &earlier[i])
 	}
 	for i := range earlier {
+		o.shareOutageEnd(s.estimate, &earlier[i])
 		o.shareOutageStart(s.estimate, grid.SegmentIndex(earlier[i].Index))
 	}
 }
