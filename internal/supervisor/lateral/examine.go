@@ -136,19 +136,31 @@ func (x Examiner) isEntry(t timeline.Terminal, index int) bool {
 		return t.IsEntry(index)
 	}
 	moment := x.timeline.DateEvent(t.Switch, index)
-	hasFarSource := func(side timeline.Terminal, countsLostCloses bool) bool {
+	hasFarSource := func(side timeline.Terminal, isSkipped func(*timeline.Switch, timeline.Moment) bool) bool {
 		_, hasSource := x.timeline.WalkUntilSource(side.GetFarSegment(), func(other timeline.Terminal) bool {
-			return other.Switch != t.Switch && (countsLostCloses || !x.isOpenButForLostClose(other.Switch, moment)) &&
+			return other.Switch != t.Switch && (isSkipped == nil || !isSkipped(other.Switch, moment)) &&
 				(x.mayHaveBeenClosed(other.Switch, moment) || x.mayBeUnmarkedSupply(other.Switch, moment))
 		})
 		return hasSource
 	}
-	// No command closes a loop, so a lost one has supplied only a switch that has no other source.
-	return hasFarSource(t, false) || hasFarSource(t, true) && !hasFarSource(t.GetOpposite(), false)
+	if !hasFarSource(t, nil) {
+		return false
+	}
+	// Of two possible sources, one is ruled out if only the other has a path that the current is likely to have taken.
+	isUnlikely := func(s *timeline.Switch, moment timeline.Moment) bool {
+		return x.isOpenButForLostClose(s, moment) || x.hasFlaggedNothing(s, moment)
+	}
+	return !hasFarSource(t.GetOpposite(), nil) || hasFarSource(t, isUnlikely) || !hasFarSource(t.GetOpposite(), isUnlikely)
+}
+
+// hasFlaggedNothing reports that s had a good indicator and a record at moment, and sensed no fault current then.
+func (x Examiner) hasFlaggedNothing(s *timeline.Switch, moment timeline.Moment) bool {
+	return x.timeline.HadUsableIndicator(s, moment) && x.timeline.IsRecordedAround(s, moment) &&
+		len(x.listSimultaneousCurrents(s, moment)) == 0
 }
 
 // isOpenButForLostClose reports a tie that only a command in a lost log entry may have closed by moment. Every silent
-// tie is one after an unproved election.
+// tie is one after an unproved election. No command closes a loop, so it has supplied no switch with another source.
 func (x Examiner) isOpenButForLostClose(s *timeline.Switch, moment timeline.Moment) bool {
 	return s.IsCloseInDoubt() && !s.Command.MayCloseByHand && !x.timeline.MayHaveJoined(s) && x.isRecordedOpen(s, moment)
 }

@@ -62,6 +62,7 @@ func TestExaminePassages(t *testing.T) {
 func TestDowntimeGivesAnUndirectedFlagOneDirection(t *testing.T) {
 	for closedUntil, expected := range map[time.Duration]string{0: "b: b-l*", time.Hour: "a: a-k a: a-k b: b-l"} {
 		s := timelinetest.New(t, 1, "s-a:breaker", "a-b", "b-c", "a-k:fuse", "b-l:fuse", "t-d:breaker", "c-d:open")
+		s.Silence("b-c", "t-d")
 		s.Trip("l")
 		s.GetRecord("a-b").Events[1].Passage = switchio.Undirected
 		tie := s.GetRecord("c-d")
@@ -133,5 +134,18 @@ func TestRevisionAwaitsTheEntryOfAnUndatedExit(t *testing.T) {
 		if revision.IsExplained || slices.Contains(revision.Awaited, entry) != isEntrySilent {
 			t.Errorf("with isEntrySilent %t, the revision is %+v", isEntrySilent, revision)
 		}
+	}
+}
+
+func TestUndirectedFlagComesFromTheSideWhoseIndicatorsFlagged(t *testing.T) {
+	s := timelinetest.New(t, 1, "s-a:breaker", "a-b", "b-c", "a-k:fuse", "b-l:fuse", "t-d:breaker", "c-d:open")
+	s.Trip("l")
+	s.ReplaceCabinets("c-d")
+	s.GetRecord("c-d").ClosedUntil = s.Now
+	for _, id := range []string{"s-a", "a-b"} {
+		s.GetRecord(id).Events[1].Passage = switchio.Undirected
+	}
+	if actual := describeIncidents(s); actual != "b: b-l*" {
+		t.Errorf("the incidents are %q, expected only that of b-l", actual)
 	}
 }
