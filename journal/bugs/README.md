@@ -785,6 +785,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [suspend-shortens-dead-time](suspend-shortens-dead-time.md) | After a suspend of every replica, a pickup had no cold load |
 | [switch-release-frees-other-segments](switch-release-frees-other-segments.md) | "Release the hold" on a switch left it held, and energized other segments |
 | [switch-state-listed-twice](switch-state-listed-twice.md) | `GetSwitchStates` listed a switch twice |
+| [switching-after-sag-unlists-blown-fuse](switching-after-sag-unlists-blown-fuse.md) | An open just after a sag kept a blown fuse off the outages |
 | [sync-cannot-repair-bare-majority](sync-cannot-repair-bare-majority.md) | With a replica down, `admin sync` could not supersede a failed change |
 | [sync-supersedes-logged-revocation](sync-supersedes-logged-revocation.md) | `admin sync` superseded a confirmed revocation |
 | [tag-behind-fuse-never-confirmed](tag-behind-fuse-never-confirmed.md) | A tag with no boundary controller was never confirmed while a replica was down |

@@ -106,6 +106,18 @@ func TestBlownFuseIsListedOnceAfterTheReportOfItsSagIsLost(t *testing.T) {
 	}
 }
 
+func TestOpenJustAfterASagHidesNoBlownFuse(t *testing.T) {
+	for bus, expectedCount := range map[string]int{"x": 1, "b1": 0, "a3": 0} {
+		f := leadertest.StartFixture(t, leadertest.ShareSource, leadertest.AddLateralOfKindFuse("a1", "x"),
+			removeIndicator("a-cb"), addRecloser("a23"))
+		playTemporaryFault(f, bus, 1500*time.Millisecond)
+		f.OpenSwitch("a34")
+		f.AdvanceTime(leadertest.CompactionTime)
+		leadertest.ExpectEqual(t, "the incident count after a fault on "+bus,
+			len(f.GetTerm().Draft.ListLateralIncidents()), expectedCount)
+	}
+}
+
 func TestOpenMarkReinstatesNoFaultThatAMeasuredSupplyHasEnded(t *testing.T) {
 	for _, id := range []string{"a12", "a34"} {
 		f := leadertest.StartFixture(t, leadertest.RemoveController("a12"), addRecloser("a23"),

@@ -11,6 +11,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 )
 
 // No passage shows a fuse that blows between a breaker with no indicator and the first switch that has one. A sag and a
@@ -57,37 +58,64 @@ func (o *Observer) examineSag(breaker grid.SwitchIndex) {
 		entry,
 	)
 	hasChanged := func(s grid.SegmentIndex) bool { return o.Times[s].ChangedBefore >= last.before.SampledAfter }
-	hasDropped := drop.AfterA+minDropA <= drop.BeforeA
-	if !hasDropped && o.Model.Phases == nil || slices.ContainsFunc(supplied.Segments, hasChanged) {
+	hasDropped, wasSwitched := drop.AfterA+minDropA <= drop.BeforeA, slices.ContainsFunc(supplied.Segments, hasChanged)
+	if !hasDropped && !wasSwitched && o.Model.Phases == nil {
 		return
 	}
 	e := o.NewEstimate()
+	if wasSwitched && o.mayExplainSag(e.Timeline, breaker, supplied.Segments) {
+		return
+	}
 	passage := estimate.LateralPassage{Sequence: drop.Sequence, Age: o.Now - last.reportedAt, Entry: entry}
 	passage.Candidates = e.ListUnindicatedCandidates(e.Timeline.GetTerminal(breaker, entry),
 		o.Draft.LogTime(last.before.SampledAfter), o.Draft.LogTime(last.reportedAt))
 	dropKW, _ := o.measureLoadDrop(breaker, passage, drop, o.Draft.HasBlown)
-	if hasDropped && slices.ContainsFunc(passage.Candidates, func(c estimate.Candidate) bool {
+	if hasDropped && !wasSwitched && slices.ContainsFunc(passage.Candidates, func(c estimate.Candidate) bool {
 		return dropKW >= minDropShare*o.sumNominalKW(c.Segments)
 	}) {
 		o.openIncident(breaker, passage, drop)
 		return
 	}
-	// The current is that of the highest phase, which a lateral on the others need not lower.
+	// The current is that of the highest phase, which a lateral on the others need not lower. After a move of a
+	// switch, it shows nothing about any lateral.
 	passage.Candidates = slices.DeleteFunc(passage.Candidates, func(c estimate.Candidate) bool {
-		return o.Model.Phases == nil || o.Model.Phases.Buses[o.Model.Segments[c.Segments[0]].Buses[0]].Phases == phase.All
+		return !wasSwitched &&
+			(o.Model.Phases == nil || o.Model.Phases.Buses[o.Model.Segments[c.Segments[0]].Buses[0]].Phases == phase.All)
 	})
-	if len(passage.Candidates) > 0 && !o.mayShareSag(breaker, hasChanged) {
+	if len(passage.Candidates) > 0 && !o.mayShareSag(e.Timeline, breaker, hasChanged) {
 		o.openIncident(breaker, passage, telemetry.CurrentDrop{})
 	}
 }
 
+// mayExplainSag reports an event around segments, since the status before the sag of breaker, that a fault may have
+// caused: any of the breaker or of a new record, and any other that is not a mere move or change of voltage.
+func (o *Observer) mayExplainSag(l *timeline.Timeline, breaker grid.SwitchIndex, segments []grid.SegmentIndex) bool {
+	since := timeline.NewLogInstant(o.Draft.LogTime(o.lastSags[breaker].before.SampledAfter))
+	hasEvent := func(t timeline.Terminal) bool {
+		for index, event := range slices.Backward(t.Events) {
+			if l.IsBefore(l.DateEvent(t.Switch, index), since) {
+				break
+			}
+			if t.Index == breaker || t.StartsRun(index) || t.IsTrip(index) || event.HasSag || event.TestFailed {
+				return true
+			}
+		}
+		return t.Device.Remote && t.MayBeClosed() && !l.IsCompleteBeyond(t.Switch, since)
+	}
+	return slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
+		return !o.Draft.Laterals.Contains(segment) && slices.ContainsFunc(l.GetSegment(segment).Terminals, hasEvent)
+	})
+}
+
 // mayShareSag reports that another feeder of the source of breaker shows a fault that explains its sag.
-func (o *Observer) mayShareSag(breaker grid.SwitchIndex, hasChanged func(grid.SegmentIndex) bool) bool {
+func (o *Observer) mayShareSag(
+	l *timeline.Timeline, breaker grid.SwitchIndex, hasChanged func(grid.SegmentIndex) bool,
+) bool {
 	own, since := o.Model.Switches[breaker].Heads, o.lastSags[breaker].before.SampledAfter
 	return slices.ContainsFunc(o.Model.Sources[o.Model.Feeders[own].Source].Feeders, func(feeder grid.FeederIndex) bool {
 		other := &o.Model.Feeders[feeder]
 		sag, currentA := o.lastSags[other.Breaker], o.Links.Link(other.Breaker).Status.CurrentA
-		return feeder != own && (slices.ContainsFunc(other.Segments, hasChanged) ||
+		return feeder != own && (slices.ContainsFunc(other.Segments, hasChanged) && o.mayExplainSag(l, breaker, other.Segments) ||
 			sag.reportedAt > since && currentA+minDropA <= sag.before.CurrentA)
 	})
 }
