@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -259,4 +260,26 @@ func TestSilentSensorDoesNotLengthenAnUnsensedOutage(t *testing.T) {
 	check(t, err)
 	_, actual, expected := playScenario(t, model, played, 1)
 	expectSameInterruptions(t, actual, expected, time.Second)
+}
+
+func TestLateRecordCorrectsAMarkedLateral(t *testing.T) {
+	actual, _ := playLaterals(t, `{"at_s": 1, "type": "radio_down", "switches": ["cb", "s2"], "for_s": 60},
+		{"at_s": 2, "type": "fault", "bus": "a1", "clears_after": 1},
+		{"at_s": 20, "type": "manual_switch", "switches": ["fu2"], "position": "open"},
+		{"at_s": 20.1, "type": "operator", "action": "mark_switch", "switches": ["fu2"], "mode": "open"},
+		{"at_s": 30, "type": "manual_switch", "switches": ["fu2"], "position": "closed"},
+		{"at_s": 30.1, "type": "operator", "action": "mark_switch", "switches": ["fu2"], "mode": "closed"}`)
+	hasEarlyRow := func(segment string) bool {
+		return slices.ContainsFunc(actual.Rows,
+			func(row report.Row) bool { return row.Segment == segment && row.Start < 5*time.Second })
+	}
+	if !hasEarlyRow("l3") {
+		t.Errorf("the rows are %+v, expected the reclose's interruption of l3", actual.Rows)
+	}
+	knownbug.ExpectFailure(t, "late-records-skip-marked-lateral", func() error {
+		if !hasEarlyRow("l2") {
+			return fmt.Errorf("the rows %+v lack the reclose's interruption of l2", actual.Rows)
+		}
+		return nil
+	})
 }

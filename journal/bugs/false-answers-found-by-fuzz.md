@@ -36,3 +36,11 @@ The second has no test of its own: `bench ice-days --mode simulate --runs 1 --se
 
 **Still open, as `silent-sensor-names-unsensed-fault`.** The corrected outage keeps the fault of the one that it replaces, so the report names that segment although the reclose held.
 A rule by duration would drop the fault of a real repair behind a silent radio. The correction needs a field of its own, in the log and in the stored events. The case `answer-silent-sensor-lengthens-unsensed-outage` is expected to fail.
+
+## Open: `late-records-skip-marked-lateral`
+
+In seed 2 of the short `ice-days`, a substation's radio was down for 100 minutes. Two laterals were marked open and closed meanwhile. They lack the trunk's interruptions of that time, and their own begin at the marks, not at the passages.
+A correction reaches only the laterals whose last logged outage is that of their anchor. The log keeps one interruption for each segment, and a withdrawal names none, so a further correction could count time twice or withdraw the wrong one.
+A fix needs withdrawals that name their outage, which changes the stored events. It was not built. `TestLateRecordCorrectsAMarkedLateral` is expected to fail.
+
+The third wrong answer of that run, "Fault in f3-b10", is the check's error: that zone's indicator had flagged falsely since the start, and the exemption lasts ten minutes.
