@@ -155,7 +155,9 @@ func (c *collector) withdrawOutage(event *fenmarkv1.Event) {
 	c.refutedCounts[event.Element]--
 	if index := c.loggedCounts[event.Element] - 1; index >= 0 && c.Interruptions[index].Segment == event.Element {
 		replacement := &c.Interruptions[index]
-		replacement.HeldFault = replacement.HeldFault || event.HeldFault && replacement.Incident == event.Incident
+		start := c.convertTime(event.DeadSinceUnixMs)
+		isSameOutage := replacement.Incident == event.Incident || replacement.Start < start && start < replacement.End
+		replacement.HeldFault = replacement.HeldFault || event.HeldFault && isSameOutage
 	}
 	if !isCorrection(event) {
 		delete(c.loggedCounts, event.Element)

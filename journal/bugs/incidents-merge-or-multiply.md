@@ -35,3 +35,8 @@ itself that made no count of the ten storms right, and it filed the rows of two 
 In the other seven storms, the count was off by at most 2, or some rows were wrongly taken for a transfer or for none.
 I did not trace them all. The origin and the extent of a trip come from the estimator, and both are least certain
 during a pickup or a transfer. `TestIncidentsOfDenseStormsAreExact` holds five of these storms.
+
+## A record that arrives after the outage
+
+A change of the radio's timing made seed 23 of that test fail. One segment's switches reported only after its repair, and dated its outage 7 s earlier. It kept the incident of the later trip, which it had been assumed to share.
+Such a correction now takes the incident of the feeder's outages with the same start, and keeps the fault of the outage that it covers. Of the seeds 1 to 40, only 27 still fails, as it did before.

@@ -192,6 +192,8 @@ func (o *Observer) replaceOutages(e *estimate.Estimate, before *statepb.Segment,
 		switch loss := o.findSourceLoss(segment); {
 		case areClose(startMS, loss.GetSinceWallMs()): // The outage may have ended before the loss was logged.
 			incident = loss.GetIncident()
+		case isLogged && incident != 0 && index == len(ended)-1 && isMuchEarlier(startMS, state.GetOutageStartMS(before)):
+			incident = o.refileEndedOutage(segment, outageStart{incident, startMS})
 		case isLogged:
 		case index == previousIndex:
 			incident = before.PreviousIncident

@@ -101,6 +101,28 @@ func (o *Observer) refileOutages(s *sectionSupply) {
 	}
 }
 
+// refileEndedOutage returns the incident of an outage of segment that its records date only after its end, and earlier
+// than the log did. That is the assumed one, unless only the outages of another on its feeder began at that time.
+func (o *Observer) refileEndedOutage(segment grid.SegmentIndex, assumed outageStart) uint64 {
+	incident, feeder := assumed.incident, o.Model.Segments[segment].Feeder
+	if feeder == grid.None {
+		return incident
+	}
+	for _, other := range o.Model.Feeders[feeder].Segments {
+		record := o.Draft.Segment(other)
+		last := outageStart{record.LastInterruption.GetIncident(), record.LastInterruption.GetStartWallMs()}
+		if record.Dead {
+			last = outageStart{state.GetIncident(record), state.GetOutageStartMS(record)}
+		}
+		if other != segment && last.incident != 0 && areClose(last.startMS, assumed.startMS) {
+			if incident = last.incident; incident == assumed.incident {
+				break
+			}
+		}
+	}
+	return incident
+}
+
 // splitLoss returns the loss of segment, whose bounds exclude the one that it was assumed to share.
 func (o *Observer) splitLoss(assumed *sharedLoss, segment grid.SegmentIndex, bounds interval) *sharedLoss {
 	candidates := slices.Clone(assumed.splits)
