@@ -13,6 +13,8 @@ Its load is `possible_trip` until its own mark. The rule runs at the mark, and a
 | Give the candidate its usual suspects | Its open mark would list healthy segments as faulted. |
 | Derive the doubt in the answer, with no record | It would end when a tie supplies the far side. |
 
+**Regression.** A tester (a model) found that the open mark of a tie that had always been open listed the neighbour's load. The marked switch must now have been closed at the loss, and the flag of a switch that tripped is no exit (`TestOpenMarkOfAnOpenTieListsNoTripOfTheNeighbour`).
+
 **Cost.** If protection further up cleared the fault instead, a crew must still mark that switch closed.
 
 **Tests.** The case of that name, which failed under 21 of 21 seeds, `TestOpenMarkBelowATrippedManualRecloserKeepsItsLoadListed` and `TestOpenMarkOfATrippedManualRecloserLocatesNoFaultBehindIt`.

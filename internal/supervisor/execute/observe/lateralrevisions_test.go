@@ -208,3 +208,19 @@ func TestReportOfTheTrunkDecidesAboutItsLateralsAfterAMarkedOpen(t *testing.T) {
 		f.ExpectOutages(expected)
 	}
 }
+
+func TestOpenMarkOfAnOpenTieListsNoTripOfTheNeighbour(t *testing.T) {
+	addNeighbour := func(network *grid.Network) {
+		leadertest.AddFusedLateral("b1", "y")(network)
+		leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) {
+			record.From, record.To, record.Remote = "a2", "y", new(false)
+		})(network)
+		leadertest.ChangeSwitch("a12", func(record *grid.SwitchRecord) { record.Indicator = "undirected" })(network)
+	}
+	f := leadertest.StartFixture(t, addNeighbour)
+	f.PlayFault("a2")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.MarkPosition("ab", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "the incident count", len(f.GetTerm().Draft.ListLateralIncidents()), 0)
+}

@@ -18,6 +18,9 @@ import (
 // recordTripAboveMark opens that incident for sw, which has an open mark, if it is due.
 func (o *Observer) recordTripAboveMark(sw grid.SwitchIndex) {
 	device := &o.Model.Switches[sw]
+	if o.Draft.Switch(sw).ClosedUntilMs == 0 {
+		return // It has never been closed.
+	}
 	for _, side := range device.Segments {
 		protection := o.findManualProtection(side)
 		if protection == grid.None || o.Draft.MayHaveTripped(protection) {
@@ -28,7 +31,7 @@ func (o *Observer) recordTripAboveMark(sw grid.SwitchIndex) {
 		markedMS := max(record.Inferred.GetLogTimeMs(), record.SightingDroppedMs)
 		precedesLoss := func(ms uint64) bool { return l.IsBefore(timeline.NewLogInstant(term.FromMS(ms)), lostAt) }
 		if dead == grid.None || markedMS != 0 && !precedesLoss(markedMS) ||
-			precedesLoss(o.Draft.Switch(sw).Inferred.GetLogTimeMs()) {
+			precedesLoss(o.Draft.Switch(sw).Inferred.GetLogTimeMs()) || precedesLoss(o.Draft.Switch(sw).ClosedUntilMs) {
 			continue
 		}
 		o.Counters["lateral_incidents_opened"]++
@@ -74,7 +77,7 @@ func (o *Observer) findLossWithExit(l *timeline.Timeline, start grid.SegmentInde
 		s := l.GetSegment(segment)
 		for _, t := range s.Terminals {
 			if loss, _ := l.ReadLoss(t, s.Phase); loss.ExitCount > 0 ||
-				loss.EntryCount > 0 && t.Device.Indicator == grid.IndicatorUndirected {
+				loss.EntryCount > 0 && !loss.HasTripped && t.Device.Indicator == grid.IndicatorUndirected {
 				return segment, l.DatePhase(s, s.Phase)
 			}
 		}
