@@ -59,7 +59,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - At `7e559b80`, one recorded run on real processes left two reclosers blocked at its end, and four segments `close_refused` for over 60 s. It also omitted five dead segments from a list, each near a failure.
 - A manual tie that was marked open, closed with no mark, and then marked and opened again left a healthy segment `faulted`, in one run.
 - In one loss of 1,000 feeders on a loaded machine, a whole feeder became held. The plant may have sensed late.
-- One outage row, of a lateral behind an open mark on a faulted trunk, had no cause and advised to wait for 32 s. After a report of a found fault behind a recloser with no controller, one run listed the healthy segment upstream as `faulted`. Neither repeated on a small network.
+- After a report of a found fault behind a recloser with no controller, one run listed the healthy segment upstream as `faulted`. It did not repeat on a small network.
 - After a crew's open in a first dead time, automation opens a `start` switch behind it, and the audit reports `close_onto_fault`. That looks like a false alarm. One other audit says that a breaker could reclose onto a confirmed tag behind a blown fuse. Neither is traced.
 - At `7a77a582`, with an order on a manual tie, a loss of the neighbour's source 30 ms after a trip leaves an upstream zone `unproved`. `d5d803f5` restores it.
 - At `bd396925`, with `--ordinary --practices --with fuses,tags,reclosing`, seed 610000111 lists a healthy segment as `faulted`, and 610000174 holds one needlessly.

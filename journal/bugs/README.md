@@ -571,6 +571,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [passed-line-test-proves-nothing](passed-line-test-proves-nothing.md) | K25: a segment that had passed a line test stayed a suspect |
 | [past-forecast-peak-strands-repaired-segment](past-forecast-peak-strands-repaired-segment.md) | A past forecast peak kept a repaired segment dead |
 | [patrol-report-crosses-ordered-switch](patrol-report-crosses-ordered-switch.md) | A patrol's report cleared the far side of an order's switch |
+| [patrolled-segment-advises-wait-forever](patrolled-segment-advises-wait-forever.md) | A segment behind an unproved open mark advised to wait for good |
 | [pending-close-joins-two-trips](pending-close-joins-two-trips.md) | A pending close joined two trips, and cleared a shown fault |
 | [pending-return-undoes-later-switching](pending-return-undoes-later-switching.md) | An old return to normal undid an operator's later transfer |
 | [pickup-through-marked-order-switch](pickup-through-marked-order-switch.md) | Automation supplied further load through an order's switch once its step was marked |

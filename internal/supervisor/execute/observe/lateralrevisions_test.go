@@ -224,3 +224,16 @@ func TestOpenMarkOfAnOpenTieListsNoTripOfTheNeighbour(t *testing.T) {
 	f.AdvanceTime(leadertest.SettleTime)
 	leadertest.ExpectEqual(t, "the incident count", len(f.GetTerm().Draft.ListLateralIncidents()), 0)
 }
+
+func TestPatrolledSegmentWithOnlyAManualTieNamesTheOpenMark(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveLineTests, leadertest.RemoveTieAC, leadertest.RemoveController("a23"),
+		leadertest.ChangeSwitch("ab", func(record *grid.SwitchRecord) { record.From, record.Remote = "a3", new(false) }))
+	f.PlayFault("a2")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.MoveByHand("a23", scenario.PositionOpen)
+	f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.AdvanceTime(2 * time.Second)
+	f.ReportFinding("a3", fenmarkv1.ReportRepairRequest_FINDING_NOTHING_FOUND)
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectMatch(f.GetNextAction("a3").Text, "Once a crew sees that a23 is open")
+}

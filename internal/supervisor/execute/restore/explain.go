@@ -133,6 +133,10 @@ func (r *Restorer) explainArea(area []grid.SegmentIndex) (explained []plan.Reaso
 		}
 		if marked, isBlamed := blamed[member]; isBlamed && reason.Cause != causeStopped {
 			reason = marked
+		} else if reason.Cause == plan.CauseExcluded { // Only a crew can supply it, so no plan awaits the mark.
+			if mark := v.findMarkBefore(member, forbidsLineTest); mark != grid.None {
+				reason = v.describeMarkWait(member, mark)
+			}
 		}
 		explained = append(explained, reason)
 	}

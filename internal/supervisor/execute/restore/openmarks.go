@@ -96,14 +96,18 @@ func (v *planView) blameMarks(reasons map[grid.SegmentIndex]plan.Reason) map[gri
 		mark := marks[max(0, slices.IndexFunc(marks,
 			func(sw grid.SwitchIndex) bool { return slices.Contains(adjacent, sw) }))]
 		for _, segment := range segments {
-			if id := v.Model.Switches[mark].ID; slices.Contains(waiting, segment) {
-				blamed[segment] = plan.Reason{Segment: segment, Cause: causeOpenMark, MarkedSwitch: id,
-					Detail: fmt.Sprintf("its supply is safe only if %s is open, and no reading or "+
-						"person has confirmed that mark", id)}
+			if slices.Contains(waiting, segment) {
+				blamed[segment] = v.describeMarkWait(segment, mark)
 			}
 		}
 	}
 	return blamed
+}
+
+func (v *planView) describeMarkWait(segment grid.SegmentIndex, mark grid.SwitchIndex) plan.Reason {
+	id := v.Model.Switches[mark].ID
+	return plan.Reason{Segment: segment, Cause: causeOpenMark, MarkedSwitch: id,
+		Detail: fmt.Sprintf("its supply is safe only if %s is open, and no reading or person has confirmed that mark", id)}
 }
 
 // listReservedMarks returns the marks behind which the feeders around the area reserve load.
