@@ -47,6 +47,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [audit-panics-on-standby-breaker](audit-panics-on-standby-breaker.md) | The audit panicked on a normally open feeder breaker |
 | [audit-skips-falling-forecast](audit-skips-falling-forecast.md) | The audit passed a run in which a falling forecast overloaded a feeder |
 | [backfed-suspect-stays-listed-dead](backfed-suspect-stays-listed-dead.md) | A supplied suspect with no sensor stayed listed as dead |
+| [backfeed-under-order-ends-source-loss](backfeed-under-order-ends-source-loss.md) | A backfeed under an order ended the loss of a source |
 | [backup-copies-incomplete-history](backup-copies-incomplete-history.md) | A backup replaced a complete history with an almost empty one |
 | [backup-isolation](backup-isolation.md) | The causes of late isolation, and opens behind a boundary that may be stuck |
 | [backup-lockout-starts-grant-open](backup-lockout-starts-grant-open.md) | A grant opened a motor switch during a shot |

@@ -125,3 +125,18 @@ func TestReleaseAtTheBusOfASourceEndsOnlyTheHoldOfItsBusTie(t *testing.T) {
 	f.ExpectDead("b1")
 	leadertest.ExpectEqual(t, "the number of moves of x-cb", f.CountMovesOf("x-cb"), 2)
 }
+
+func TestBackfeedUnderAnOrderIsNoReturnOfALostSource(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("ac"))
+	f.SetFeederMode("c", fenmarkv1.Mode_MODE_DISABLED)
+	restoreSource := f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"c"}})
+	f.AdvanceTime(leadertest.SettleTime)
+	order, source := f.OpenOrder("close ac", "open ac"), f.Model.SourceByID["c"]
+	f.MoveByHand("ac", scenario.PositionClosed)
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "whether source c is lost", f.GetTerm().Draft.IsSourceLost(source), true)
+	f.MoveByHand("ac", scenario.PositionOpen)
+	restoreSource()
+	f.CompleteOrder(order)
+	leadertest.ExpectEqual(t, "whether source c is lost after its return", f.GetTerm().Draft.IsSourceLost(source), false)
+}
