@@ -9,7 +9,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 | commit | what | seeds |
 | --- | --- | --- |
 | `e2f1adbd` | A shown fault is cleared behind a fuse that a crew pulled with no mark, or with latched flags beside a fuse. These are probably stated limits. | 31021226, 31032232, and with `--devices dnp3` 31120372 |
-| `e2f1adbd` | A plan moves a switch beside a switching order, after an open mark with no open | 42003262 |
 | `e2f1adbd` | The estimate excludes a true position, or a true cold load | 31130910 with `--devices dnp3` |
 | `e2f1adbd` | A blown fuse is not listed | 42003454, and with `--devices dnp3` 31130846, 31130993 |
 | `e2f1adbd` | A restriction rises after a new cabinet, or the hold of a lateral ends | 42003932, 46000315 |

@@ -525,6 +525,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [open-mark-after-unseen-return](open-mark-after-unseen-return.md) | An open mark cleared a segment that a source's unseen return may have energized |
 | [open-mark-behind-unreported-close](open-mark-behind-unreported-close.md) | A fault after an unreported close counts as clear behind an open mark |
 | [open-mark-faults-laterals-after-temporary-fault](open-mark-faults-laterals-after-temporary-fault.md) | An open mark listed a healthy lateral as faulted, long after a temporary fault |
+| [open-mark-hides-order](open-mark-hides-order.md) | A close reached an order behind an early open mark |
 | [open-mark-holds-no-unsensed-segment](open-mark-holds-no-unsensed-segment.md) | A marked open did not hold a segment with no sensor |
 | [open-mark-makes-found-report-insufficient](open-mark-makes-found-report-insufficient.md) | After a marked open in a faulted zone, a found fault no longer restored it |
 | [open-mark-of-open-tie-hides-fault](open-mark-of-open-tie-hides-fault.md) | An open mark of an open tie kept a later closed mark from extending a fault |

@@ -15,7 +15,7 @@ type OpenMarks interface {
 	IsOpenUnproved(grid.SwitchIndex) bool
 	// MayLackVoltage reports that nothing shows a supply of the segment, which lies beyond the marked switch.
 	MayLackVoltage(grid.SwitchIndex, grid.SegmentIndex) bool
-	// CheckFaults is the part of CheckEnergize that concerns faults and failed line tests.
+	// CheckFaults is the part of CheckEnergize that concerns faults, failed line tests and the segments under an order.
 	CheckFaults(grid.SwitchIndex, []grid.SegmentIndex) error
 }
 

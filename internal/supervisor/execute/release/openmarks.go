@@ -28,6 +28,9 @@ func (v admissionView) MayLackVoltage(sw grid.SwitchIndex, far grid.SegmentIndex
 
 // CheckFaults implements admit.OpenMarks.
 func (v admissionView) CheckFaults(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
+	if v.authority < ByOperator && slices.ContainsFunc(segments, v.Draft.IsUnderOrder) {
+		return errMode
+	}
 	if v.isProbe(sw, segments) {
 		return v.checkProbe(sw, segments)
 	}

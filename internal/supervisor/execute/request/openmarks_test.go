@@ -250,3 +250,17 @@ func TestUtilityAllowanceCountsTheLoadBehindTheClosedBreakerOfALostSource(t *tes
 	f.OpenSwitch("c-cb")
 	f.CloseSwitch("a34", "")
 }
+
+// The order covers a4. While a23 may still be closed, a close of a12 would reach it.
+func TestNoAutomaticCloseReachesAnOrderBehindAnUnprovedOpenMark(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("a23"), leadertest.AddTap("a1"))
+	markOpen(f, "a23")
+	f.SendWrite(&fenmarkv1.OpenOrderRequest{Buses: []string{"a4"}}, "")
+	f.BeginEvent(scenario.Event{Type: scenario.SwitchLocal, Switches: []string{"a34"}})
+	f.PlayFault("lateral")
+	f.AdvanceTime(2 * leadertest.SettleTime)
+	f.ExpectDead("a2 a3 a4 lateral")
+	f.MoveByHand("a23", scenario.PositionOpen)
+	attestAsAdvised(f, "a2", "a23")
+	leadertest.ExpectEqual(t, "whether a2 is dead after the attestation", f.GetSegment("a2").Dead, false)
+}
