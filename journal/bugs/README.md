@@ -65,6 +65,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [branch-current-never-measured](branch-current-never-measured.md) | A sectionalizer's excess current was never measured |
 | [breaker-cycles-during-return](breaker-cycles-during-return.md) | A return to normal repeated a close that had no supply |
 | [breaker-in-doubt-drops-picked-up-load](breaker-in-doubt-drops-picked-up-load.md) | A breaker in doubt made relief drop restored load |
+| [brief-silence-cancels-return](brief-silence-cancels-return.md) | A brief silence of its tie cancelled a return between its open and its close |
 | [brief-supply-keeps-switch-held](brief-supply-keeps-switch-held.md) | A brief supply ended the hold of a segment, but not of its switch |
 | [brief-supply-leaves-unsensed-segment-held](brief-supply-leaves-unsensed-segment-held.md) | A brief supply left a segment with no sensor held |
 | [buffered-grpc-answer-loses-trailers](buffered-grpc-answer-loses-trailers.md) | A buffered gRPC answer lost its status |

@@ -177,15 +177,26 @@ func (r *Releaser) isBlockedTooLong(id uint64, isBlocked bool) bool {
 // stallRoundTrips extends a brief silence on a slow radio, whose round trips vary by seconds.
 const stallRoundTrips = 3
 
-// IsStalled reports that a plan waits for a silent controller. A retest that may have
-// interrupted customers outlasts a brief silence, since its search has few interruptions.
+// IsStalled reports that a plan waits for a silent controller, other than in a brief silence that it outlasts.
 func (r *Releaser) IsStalled(active *statepb.Plan) bool {
-	mayHaveInterrupted := active.Purpose == statepb.Purpose_PURPOSE_RETEST && len(active.Steps) > 0 &&
-		!IsWaiting(active.Steps[0])
 	return slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
 		sw := grid.SwitchIndex(step.Switch)
 		timeout := term.BlockedTimeout + stallRoundTrips*r.Links.RoundTrip(sw)
 		return state.IsUnfinished(step) && r.Contacts.IsSilent(sw) &&
-			(!mayHaveInterrupted || r.Now-r.Contacts.GetSilentSince(sw) >= timeout)
+			(!outlastsBriefSilence(active, step) || r.Now-r.Contacts.GetSilentSince(sw) >= timeout)
 	})
+}
+
+// outlastsBriefSilence reports that active may have interrupted customers, and waits for the controller of step.
+// A retest waits for any, since its search has few interruptions. A transfer and a return to normal wait only for
+// the switch that they open, since the restoration that follows a cancellation may undo that open.
+func outlastsBriefSilence(active *statepb.Plan, step *statepb.Step) bool {
+	switch active.Purpose {
+	case statepb.Purpose_PURPOSE_RETEST:
+		return !IsWaiting(active.Steps[0])
+	case statepb.Purpose_PURPOSE_TRANSFER, statepb.Purpose_PURPOSE_RETURN_TO_NORMAL:
+		return step.UnderLoad && !IsWaiting(step)
+	default:
+		return false
+	}
 }
