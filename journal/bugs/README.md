@@ -414,6 +414,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [long-forecast-stalls-every-leader](long-forecast-stalls-every-leader.md) | One valid forecast stalled each leader in turn |
 | [long-history-export-times-out](long-history-export-times-out.md) | `history -o` exported nothing of a long history |
 | [long-lists-hold-event-loop](long-lists-hold-event-loop.md) | A whole list of tags or outages held the event loop for longer than a heartbeat |
+| [longer-plans-of-a-lost-grid-apply-late](longer-plans-of-a-lost-grid-apply-late.md) | Plans of several steps showed as applied up to 25 s late in a lost grid |
 | [loop-block-audited-as-tag-block](loop-block-audited-as-tag-block.md) | The auditor took the block of a loop for one that outlasts its tag |
 | [loop-lockout-is-held](loop-lockout-is-held.md) | A fault in a recorded loop held both feeders, as if a person had opened them |
 | [lost-close-proves-recloser-open](lost-close-proves-recloser-open.md) | A close that the log had lost left a closed recloser counted as open |

@@ -58,7 +58,9 @@ func (l *Leader) postponeStatus(sw grid.SwitchIndex) bool {
 func (l *Leader) takePostponedStatuses() (taken []grid.SwitchIndex) {
 	earlyCount := 0
 	l.breakers.switches = slices.DeleteFunc(l.breakers.switches, func(sw grid.SwitchIndex) bool {
-		if l.Progress.IsDeferred != nil && l.Progress.IsDeferred(sw) {
+		// finishOpensEarly applies no plan of several steps, and the pace of planning bounds their statuses.
+		active, _ := l.Draft().FindStep(sw)
+		if l.Progress.IsDeferred != nil && l.Progress.IsDeferred(sw) && len(active.GetSteps()) <= 1 {
 			if earlyCount == maxEarlyRecordsPerStep || !l.needsEarlyRecord(sw) {
 				return false
 			}
