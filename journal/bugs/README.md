@@ -28,6 +28,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [advisory-outage-misses-freed-capacity](advisory-outage-misses-freed-capacity.md) | An outage beside an advisory backup was not woken by freed capacity |
 | [advisory-return-needs-approval](advisory-return-needs-approval.md) | In advisory mode, a return waited for another approval |
 | [aged-closed-mark-proves-open-mark](aged-closed-mark-proves-open-mark.md) | A reading through an aged closed mark proved an open mark |
+| [aged-test-extent-faults-laterals](aged-test-extent-faults-laterals.md) | The laterals of a faulted zone became faulted with no report |
 | [aged-tie-mark-clears-trip-suspect](aged-tie-mark-clears-trip-suspect.md) | An early closed mark of a tie clears the suspect of a possible trip after 30 s |
 | [alarm-causes-outdated](alarm-causes-outdated.md) | Alarms gave outdated causes, or none |
 | [alarms-advise-close-that-outages-forbids](alarms-advise-close-that-outages-forbids.md) | `alarms` said that a close by hand passes after `outages` had forbidden it |

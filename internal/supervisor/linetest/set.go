@@ -24,6 +24,9 @@ type FailedSet struct {
 	Unlogged []grid.SegmentIndex
 	// HasUnloggedSuspect means that a close by hand may have extended the test to a suspect which Segments lacks.
 	HasUnloggedSuspect bool
+	// HasUnloggedReach means that Certain lacks an exonerated member of Reached. If the time bounds that show this widen,
+	// the test seems to have failed on the suspects alone.
+	HasUnloggedReach bool
 	// IsVoid means that the test restricts no close: it never happened, or no segment is suspect.
 	IsVoid bool
 	// IsExplained means that a suspect which it reached is known to hold a fault, or belongs to a smaller failed set.
@@ -82,6 +85,10 @@ func (x *Sets) getFailedSet(test Test) *FailedSet {
 		test.Switch != grid.None && l.GetSwitch(test.Switch).MayBeClosed()
 	set.IsVoid = hasPassed || len(set.Suspects) == 0
 	set.HasUnloggedSuspect = !set.IsVoid && !isSubset(set.Suspects, set.Segments)
+	set.HasUnloggedReach = !set.IsVoid && !test.IsUnanswered &&
+		slices.ContainsFunc(set.Reached, func(member grid.SegmentIndex) bool {
+			return slices.Contains(set.Exonerated, member) && !slices.Contains(set.Certain, member)
+		})
 	explains := func(member grid.SegmentIndex) bool {
 		return set.isSuspect(member) && x.facts.IsLocated(member) ||
 			slices.ContainsFunc(x.ListFailedSets(member), set.isNarrowedBy)

@@ -329,6 +329,11 @@ func (o *Observer) extendTests(segment grid.SegmentIndex) {
 				test.Segments = append(test.Segments, int32(member))
 			}
 		}
+		for _, member := range set.Reached {
+			if set.HasUnloggedReach && !slices.Contains(set.Certain, member) {
+				test.Certain = append(test.Certain, int32(member))
+			}
+		}
 		o.Draft.PutFailedTest(test)
 		o.WakeSegments(test.Segments)
 	}
@@ -348,5 +353,5 @@ func (o *Observer) orderOpenAfterTests(sw grid.SwitchIndex, command *statepb.Com
 
 // hasUnloggedMember reports that extendTests has a suspect or a proof of set to log.
 func hasUnloggedMember(set *estimate.FailedSet) bool {
-	return len(set.Unlogged) > 0 || set.HasUnloggedSuspect
+	return len(set.Unlogged) > 0 || set.HasUnloggedSuspect || set.HasUnloggedReach
 }
