@@ -291,19 +291,34 @@ func mayIsolate(l *timeline.Timeline, t timeline.Terminal) bool {
 }
 
 // hasLaterFarLoss reports that the far side of c, whose own side is dead, has lost voltage since. So may a segment of
-// the far zone that an unmarked open has left with its supply, and c relays that loss too.
+// the far zone that an unmarked open has left with its supply, and c relays that loss too. A sag in that zone shows a
+// trip that may be too close to the own loss to be ordered.
 func hasLaterFarLoss(l *timeline.Timeline, c timeline.Terminal) bool {
 	if l.IsSource(c.GetFarSegment()) || !timeline.IsDeadPhase(l.GetSegment(c.GetFarSegment()).Phase) {
 		return false
 	}
 	near := l.GetSegment(c.GetNearSegment())
 	zone, _ := l.Walk(c.GetFarSegment(), func(t timeline.Terminal) bool {
-		return t.Switch != c.Switch && (isManualJoint(t) || t.Device.Indicator == grid.IndicatorNone && t.MayBeClosed())
+		return t.Switch != c.Switch && (isManualJoint(t) || mayRelay(l, t))
 	})
 	return slices.ContainsFunc(zone, func(far *timeline.Segment) bool {
-		return timeline.IsLivePhase(far.Phase) ||
+		hasSag := func(t timeline.Terminal) bool {
+			loss, _ := l.ReadLoss(t, far.Phase)
+			return loss.HasSag
+		}
+		return timeline.IsLivePhase(far.Phase) || slices.ContainsFunc(far.Terminals, hasSag) ||
 			timeline.IsDeadPhase(far.Phase) && l.IsBefore(l.DatePhase(near, near.Phase), l.DatePhase(far, far.Phase))
 	})
+}
+
+// mayRelay reports a switch with no indicator that may be closed, or whose sides have lost voltage together.
+func mayRelay(l *timeline.Timeline, t timeline.Terminal) bool {
+	if t.Device.Indicator != grid.IndicatorNone || l.IsSource(t.GetFarSegment()) {
+		return false
+	}
+	near, far := l.GetSegment(t.GetNearSegment()), l.GetSegment(t.GetFarSegment())
+	return t.MayBeClosed() || t.WasEverClosed() && timeline.IsDeadPhase(far.Phase) &&
+		!l.AreApart(l.DatePhase(near, near.Phase), l.DatePhase(far, far.Phase), l.Window)
 }
 
 // lacksLaterLoss reports that the record of c, on another segment than t, may end before the latest loss of t,
