@@ -56,6 +56,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - When two sources return together, the one that reports first can take the utility's allowance for load of a low priority.
 - At a load average near 190 on 32 cores, `TestEarlierReleaseUtilityResumes/second-release` failed once: the healthy `f1` and `f3` became `faulted` beside the stored fault of `f2`, and stayed so. Its controllers were probably silent for a moment after the upgrade. 18 further runs passed.
 - At `7e559b80`, one recorded run on real processes left two reclosers blocked at its end, and four segments `close_refused` for over 60 s. It also omitted five dead segments from a list, each near a failure.
+- In one recorded run, `admin backup` exited with status 3 in 3 of 63 attempts. It does not repeat a download that fails.
 - A manual tie that was marked open, closed with no mark, and then marked and opened again left a healthy segment `faulted`, in one run.
 - In one loss of 1,000 feeders on a loaded machine, a whole feeder became held. The plant may have sensed late.
 - After a report of a found fault behind a recloser with no controller, one run listed the healthy segment upstream as `faulted`. It did not repeat on a small network.
@@ -83,6 +84,7 @@ None of these was reproduced, and none has a test.
 - Fault location judges a late report by the indicator mark and the equipment of its time. Lateral incidents, the inference of a silent switch's trip and an outage's origin use that mark too,
   but take `latched_flags`, `fuse_saving` and protection from the present model. A good mark or a model change that `ec8eac45` logged has no time.
 - A [lockout by hand](bugs/lockout-by-hand-is-not-held.md) in a dead time that no leader hears is not held if the recloser's record begins with a return of voltage within `reset_s`.
+- The console's survey follows the log, so after a restore it can [lag a status](bugs/unlogged-status-vouches-for-supply.md). Its caches can [outlast a suspend](bugs/suspended-replica-serves-stale-repairs.md) by up to a second.
 - The return of a collector resets the silence of its controllers, as an election [did](bugs/new-leader-forgets-silence.md).
 - A segment with no path from its own source names a neighbour's allowance, and that neighbour's own load may take the raised room first.
 

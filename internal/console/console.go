@@ -44,6 +44,8 @@ type Host struct {
 	InspectInTurn func(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error
 	// SampleLinks is replica.Replica.SampleLinks at the present time.
 	SampleLinks func(model *grid.Model, switches []grid.SwitchIndex, samples []replica.LinkSample)
+	// GetSuspendedTime, if not nil, returns for how long the monotonic clock is known to have stood still in all.
+	GetSuspendedTime func() time.Duration
 	// BeginFeeder waits until few other calls build the view of a feeder. The call of ctx counts as one until it ends.
 	BeginFeeder func(ctx context.Context) error
 	// GetCaller returns the authenticated caller of a request.

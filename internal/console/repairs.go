@@ -108,12 +108,21 @@ type rankingSource struct {
 type ranking struct {
 	response *fenmarkv1.ListRepairsResponse
 	source   rankingSource
-	readAt   time.Time
+	// readAt is a result of readRankingClock.
+	readAt time.Time
+}
+
+// readRankingClock also counts the suspends of the machine, which a ranking would otherwise outlast as current.
+func (s *Service) readRankingClock() time.Time {
+	if s.host.GetSuspendedTime == nil {
+		return time.Now()
+	}
+	return time.Now().Add(s.host.GetSuspendedTime())
 }
 
 // getRanking refuses a ranking that is older than maxResultAge, unless its source is still the same.
 func (s *Service) getRanking(ctx context.Context) (*fenmarkv1.ListRepairsResponse, error) {
-	askedAt := time.Now()
+	askedAt := s.readRankingClock()
 	cached, err := s.ranking.getValue(ctx, s.rankRepairs)
 	if err != nil || askedAt.Sub(cached.readAt) <= maxResultAge {
 		return cached.response, err
@@ -140,7 +149,7 @@ func (source rankingSource) isSameAs(earlier rankingSource) bool {
 
 // readRankingSource returns a ranking with no repairs. It fails while the replica cannot prove its view.
 func (s *Service) readRankingSource(ctx context.Context) (ranking, error) {
-	result := ranking{response: &fenmarkv1.ListRepairsResponse{}, readAt: time.Now()}
+	result := ranking{response: &fenmarkv1.ListRepairsResponse{}, readAt: s.readRankingClock()}
 	settings, err := s.host.GetSettings(ctx)
 	if err != nil {
 		return ranking{}, err

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -23,6 +24,7 @@ func (s *Server) mountConsole() {
 		ConvertRefusal: convertRefusal, ListAlarms: s.listAlarms, ListOutages: s.buildOutageLister(),
 		Settings: convertSettings(s.directory.Config.Settings), LimitWork: runWithBatchSlot, BeginEventPage: s.beginEventPage,
 		BeginList: s.beginList, InspectInTurn: s.InspectInTurn, BeginFeeder: s.beginFeeder,
+		GetSuspendedTime: func() time.Duration { return time.Duration(s.clockOffset.Load()) },
 		SampleLinks: func(model *grid.Model, switches []grid.SwitchIndex, samples []replica.LinkSample) {
 			s.core.SampleLinks(s.readClock, model, switches, samples)
 		},

@@ -789,6 +789,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [suspects-wait-without-line-test](suspects-wait-without-line-test.md) | A healthy suspect stayed dead although the auditor found a safe way to it |
 | [suspend-misdates-cold-load](suspend-misdates-cold-load.md) | A suspend of the replicas shortened or ended a cold load |
 | [suspend-shortens-dead-time](suspend-shortens-dead-time.md) | After a suspend of every replica, a pickup had no cold load |
+| [suspended-replica-serves-stale-repairs](suspended-replica-serves-stale-repairs.md) | After a suspend, a replica served its earlier ranking of repairs as current |
 | [switch-release-frees-other-segments](switch-release-frees-other-segments.md) | "Release the hold" on a switch left it held, and energized other segments |
 | [switch-state-listed-twice](switch-state-listed-twice.md) | `GetSwitchStates` listed a switch twice |
 | [switching-after-sag-unlists-blown-fuse](switching-after-sag-unlists-blown-fuse.md) | An open just after a sag kept a blown fuse off the outages |

@@ -26,6 +26,8 @@ The corrections are now summed, less a quarter of the elapsed time, and it fires
 | 300 from 56000, `--with majority-suspend` | 59 before, 84 after | 0 before and after |
 
 Seed 55447 leaves a segment `unproved` after a suspend of the leader while a follower is paused. It is not traced further.
+Seed 84001050 of `--ordinary --practices --with crews,reclosing,operators` stops three of five clocks during an open and a close by hand. Its shrunk case leaves a segment held in 3 of 6 runs, against none before, probably for this reason.
+A tester (a model) suspended real replicas 24 times, with a bare majority, a voter and no field link, and each recovered.
 The auditor does not yet excuse refusals after a suspend beside a stopped replica and silent witnesses, as it does after a restart. None of those seeds drew that.
 
 **What remains** is `clone-with-running-clock-loses-writes`. A hypervisor may advance the clone's clock, the snapshot may be under 500 ms old, or a cloned leader may send an entry before its first answer arrives.
