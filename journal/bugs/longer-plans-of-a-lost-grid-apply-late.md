@@ -10,4 +10,4 @@
 
 **Test.** In `TestLongBacklogOfALostGridPostponesNoResultOfALongerPlan`, 257 of 436 such statuses outlasted a turn without the fix, and none with it. No simulation of up to 2,500 feeders made a plan late, so the test counts those statuses.
 
-**Open.** The same run has the expected failure `lost-grid-leaves-states-unknown`: a status that waits for its region counts as unknown. Narrowband collectors add to that at full size.
+**Open.** A longer backlog has the expected failure `lost-grid-leaves-states-unknown`: a status that waits for its region counts as unknown. Narrowband collectors add to that at full size.
