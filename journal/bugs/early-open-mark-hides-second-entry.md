@@ -5,8 +5,9 @@ That segment counted as clear, although the breaker had flagged twice and its ex
 
 **Cause.** If no protection lies beyond an exit, that exit belongs to the loss's own trip, and proves the segment whatever the counts. The search for protection ended at the open mark.
 
-**Fix.** An unproved open mark counts as protection, as a fused lateral does. The counts must then balance.
+**Fix.** The search continues beyond an unproved open mark. If protection lies there, the counts must balance.
+The first fix counted every such mark as protection. A tester (a model) showed that it stranded the first zone of a feeder with no fuse, whose breaker has no indicator.
 
-**Cost.** While such a mark is unproved, a zone upstream whose entry has no indicator can need a line test, as on every feeder with fuses.
+**Cost.** While a mark with protection beyond it is unproved, a zone upstream whose entry has no indicator can need a line test, as on every feeder with fuses.
 
-**Test.** `TestExitTowardAnUnprovedOpenMarkBalancesOnlyOneEntry`.
+**Test.** `TestExitTowardAnUnprovedOpenMarkBalancesOnlyOneEntry` and `TestUnprovedOpenMarkWithNoProtectionBeyondItStrandsNoZone`.

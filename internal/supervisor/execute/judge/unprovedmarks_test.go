@@ -7,6 +7,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -71,4 +72,14 @@ func TestExitTowardAnUnprovedOpenMarkBalancesOnlyOneEntry(t *testing.T) {
 	f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: "a1"})
 	f.AdvanceTime(leadertest.SettleTime)
 	leadertest.ExpectEqual(t, "the number of moves of a-cb", f.CountMovesOf("a-cb"), 1)
+}
+
+func TestUnprovedOpenMarkWithNoProtectionBeyondItStrandsNoZone(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveLineTests, leadertest.AddLateral("a3", "x"),
+		leadertest.RemoveController("s-x"),
+		leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) { record.Indicator = grid.IndicatorNone.String() }))
+	f.MoveByHand("s-x", scenario.PositionOpen)
+	f.MarkPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.PlayFault("a2")
+	f.ExpectDead("a2 x")
 }

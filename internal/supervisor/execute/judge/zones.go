@@ -210,10 +210,38 @@ func (r reader) hasLaterals(segment grid.SegmentIndex) bool {
 }
 
 // mayFeedFuse reports that segment may supply protection that no walk of the closed switches finds: an ordinary
-// lateral, or whatever lies beyond an open mark that may precede its open.
+// lateral, or a switch at or beyond an open mark that may precede its open.
 func (r reader) mayFeedFuse(segment grid.SegmentIndex) bool {
 	return r.hasLaterals(segment) ||
-		r.Draft.HasUnprovedOpens() && slices.ContainsFunc(r.Model.Segments[segment].Switches, r.Draft.IsOpenUnproved)
+		r.Draft.HasUnprovedOpens() && slices.ContainsFunc(r.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			return r.mayPrecedeOpen(sw) && r.hasProtectionFrom(sw, segment)
+		})
+}
+
+// mayPrecedeOpen reports an unproved open mark of a switch that has counted as closed.
+func (r reader) mayPrecedeOpen(sw grid.SwitchIndex) bool {
+	return r.Draft.IsOpenUnproved(sw) && (!r.Model.Switches[sw].NormallyOpen || r.Draft.Switch(sw).ClosedUntilMs != 0)
+}
+
+// hasProtectionFrom reports that marked, or a switch that may be joined to its side opposite to near, can trip. It uses
+// no Walker, since a walk calls it.
+func (r reader) hasProtectionFrom(marked grid.SwitchIndex, near grid.SegmentIndex) bool {
+	joined := []grid.SegmentIndex{near, r.Model.Switches[marked].Across(near)}
+	for next := 1; next < len(joined); next++ {
+		for _, sw := range r.Model.Segments[joined[next]].Switches {
+			device := &r.Model.Switches[sw]
+			if !r.Draft.MayBeClosed(sw) && !r.mayPrecedeOpen(sw) {
+				continue
+			}
+			if device.IsProtective() {
+				return true
+			}
+			if far := device.Across(joined[next]); !slices.Contains(joined, far) {
+				joined = append(joined, far)
+			}
+		}
+	}
+	return false
 }
 
 // assignRoles sets until when sw may have brought a supply from far, and may have fed protection there.
