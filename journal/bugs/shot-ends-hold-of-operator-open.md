@@ -4,7 +4,10 @@
 
 **Cause.** The request held the dead segments at once, and left them out of its plan. Any supply ends a hold, and the shot was one. The open then held only the plan's segments.
 
-**Fix.** The plan keeps each segment that may regain supply by itself, so no automatic close reaches it while the plan runs. The report of the open begins each hold anew, and suspends one on a segment that is still logged as live.
+**Fix.** The plan keeps each segment that may regain supply by itself, so no automatic close reaches it while the plan runs. The report of the open begins each hold anew, and in a sequence or a lost source suspends one on a segment that is still logged as live.
+
+**Regression.** My first version suspended that hold after every open. A reviewer (a model) showed that a slow sensor's live reading then ended it, which released the switch, and automation closed it: 31 of 300 runs with `sense_ms` 1,500, and none now (`slow-sensor-ends-hold-of-operator-open`).
+Only a reading from a sensing time after the start of any hold now proves a supply, also if it ends an outage. No test shows that rule by itself.
 
 The sweep has one fault on a reclosing feeder, and an operator's open at a random time in its sequence. A sixth of the runs use DNP3.
 

@@ -191,7 +191,7 @@ func (o *Observer) logPosition(sw grid.SwitchIndex, isClosed bool, cause switchi
 		o.holdBackfedFeeders(sw)
 	}
 	if !isClosed && active.GetPurpose() == statepb.Purpose_PURPOSE_OPERATOR {
-		o.requestedSegments = append(o.requestedSegments, active.Segments...)
+		o.requestedOpens = append(o.requestedOpens, requestedOpen{sw, active.Segments})
 	}
 	o.MovedSwitches = append(o.MovedSwitches, sw)
 	o.DueBlockPaths.Schedule(sw, o.Now)

@@ -274,7 +274,13 @@ func (o *Observer) holdUnexplainedOutages(sw grid.SwitchIndex) {
 	}
 }
 
-// holdDroppedSegments holds the dead ones of droppedSegments, and requestedSegments, whatever began their outages.
+// requestedOpen is an operator's open, with the segments that it was requested to cut off.
+type requestedOpen struct {
+	sw       grid.SwitchIndex
+	segments []int32
+}
+
+// holdDroppedSegments holds the dead ones of droppedSegments and of requestedOpens, whatever began their outages.
 // A hold that exists begins anew, so that the late report of a supply from before the open does not end it.
 func (o *Observer) holdDroppedSegments() {
 	for _, sw := range o.cutOffSwitches {
@@ -288,12 +294,18 @@ func (o *Observer) holdDroppedSegments() {
 			o.HoldSegment(segment)
 		}
 	}
-	for _, index := range o.requestedSegments {
-		if segment := grid.SegmentIndex(index); o.Draft.Segment(segment).Origin != statepb.Origin_ORIGIN_RELEASED {
-			o.holdPossiblyDeadSegment(segment)
+	for _, open := range o.requestedOpens {
+		hold := o.HoldSegment
+		if slices.ContainsFunc(o.Model.Switches[open.sw].Segments[:], o.MayRegainSupply) {
+			hold = o.holdPossiblyDeadSegment // Its latest report may be that of a shot.
+		}
+		for _, index := range open.segments {
+			if segment := grid.SegmentIndex(index); o.Draft.Segment(segment).Origin != statepb.Origin_ORIGIN_RELEASED {
+				hold(segment)
+			}
 		}
 	}
-	o.droppedSegments, o.requestedSegments = nil, nil
+	o.droppedSegments, o.requestedOpens = nil, nil
 }
 
 // ReleaseSegment hands the present outage of segment to automation, whatever began it.
@@ -316,9 +328,9 @@ func (o *Observer) ReleaseSwitch(sw grid.SwitchIndex) {
 }
 
 // isSupplyProved reports that the switches of a held segment show its supply. If none has a controller, those of a nearest held segment that is joined to it must, or else the marked positions.
-// Unless they have just reported the end of an outage, their records must reach beyond the start of the hold: a silent switch's record stays live.
+// Their records must reach a sensing time beyond the start of the hold: a silent switch's record stays live, and a late report may show an earlier supply.
 // No supply is proved through a switch that may have tripped.
-func isSupplyProved(t *termView, e *estimate.Estimate, segment grid.SegmentIndex, hasOutageEnded bool) bool {
+func isSupplyProved(t *termView, e *estimate.Estimate, segment grid.SegmentIndex) bool {
 	hasSensor := func(member grid.SegmentIndex) bool { return hasRemoteSwitch(t.Model, member) }
 	if !hasSensor(segment) {
 		isBehindCandidate := false
@@ -335,14 +347,14 @@ func isSupplyProved(t *termView, e *estimate.Estimate, segment grid.SegmentIndex
 		return len(sensed) == 0 && !isBehindCandidate ||
 			slices.ContainsFunc(
 				sensed,
-				func(member grid.SegmentIndex) bool { return isSupplyProved(t, e, member, false) },
+				func(member grid.SegmentIndex) bool { return isSupplyProved(t, e, member) },
 			)
 	}
 	heldAt := t.ToLocalTime(t.Draft.Segment(segment).HeldMs)
 	return e.IsMeasuredLive(segment) &&
-		(hasOutageEnded || slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-			return t.IsLogged(sw) && t.Links.Link(sw).SampledAfter > heldAt
-		}))
+		slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			return t.IsLogged(sw) && t.Links.Link(sw).SampledAfter > heldAt+t.Settings.SenseTime
+		})
 }
 
 // endSuspendedHold follows the return of supply to a held segment, which only a person can cause. A switch that an operator

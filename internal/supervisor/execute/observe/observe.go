@@ -49,8 +49,8 @@ type Observer struct {
 	loopChanges []grid.SegmentIndex
 	// droppedSegments lists the segments that people's opens have cut off since the last Step.
 	droppedSegments []int32
-	// requestedSegments lists those that operators' opens were requested to cut off. Some may still be logged as live.
-	requestedSegments []int32
+	// requestedOpens lists the operators' opens that have been logged since then.
+	requestedOpens []requestedOpen
 	// testedLaterals have regained supply with a failed test, which deriveOutages reviews at its end.
 	testedLaterals []grid.SegmentIndex
 	// cutOffSwitches lists the switches for which holdCutOffSegments is due, once the supply has been derived.

@@ -134,7 +134,7 @@ func estimateSupply(t *termView, e *estimate.Estimate, section []grid.SegmentInd
 		}
 		record := t.Draft.Segment(segment)
 		isHeldLive := (record.Held || isHoldSuspended(record)) && !isDead(t, e, segment)
-		if isHeldLive && isSupplyProved(t, e, segment, slices.Contains(s.ended, segment)) {
+		if isHeldLive && isSupplyProved(t, e, segment) {
 			s.supplied = append(s.supplied, segment)
 		} else if isHeldLive || !e.IsDead(segment) && e.IsMeasured(segment) && !e.IsMeasuredLive(segment) || isDead(t, e, segment) && e.HasLiveJoinedSensors(segment) {
 			s.unconfirmed = append(s.unconfirmed, segment)
