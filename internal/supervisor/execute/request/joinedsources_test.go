@@ -83,7 +83,7 @@ func TestNoCloseDrawsOnASourceThatBackfeedsALostBus(t *testing.T) {
 	f := leadertest.StartFixture(t, addStandbyFeeder("c1"), rateSourceB, addFeederD)
 	f.SetFeederMode("d", fenmarkv1.Mode_MODE_DISABLED)
 	supplyLostSourceC(f)
-	expectRefusedPickup(t, f, "may supply the bus of source c through c-cb")
+	expectRefusedPickup(t, f, "joined to the bus of source c through c-cb")
 	f.MoveByHand("c-cb", scenario.PositionOpen)
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectDead("a3 d1")
@@ -95,20 +95,22 @@ func TestNoCloseDrawsOnASourceInALoopWithAnotherBus(t *testing.T) {
 	f.MoveByHand("x-cb", scenario.PositionClosed)
 	f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"c"}})
 	f.AdvanceTime(leadertest.SettleTime)
-	expectRefusedPickup(t, f, "may supply the bus of source c through c-cb")
+	expectRefusedPickup(t, f, "joined to the bus of source c through c-cb")
 	f.MoveByHand("c-cb", scenario.PositionOpen)
 	f.AdvanceTime(2 * leadertest.SettleTime)
 	f.ExpectDead("a3 d1")
 }
 
-// The load flow of source b already holds all that source c supplies.
-func TestLoopWithTheOnlyFeederOfASourceDelaysNoPickup(t *testing.T) {
-	f := leadertest.StartFixture(t, addStandbyFeeder("c1"), rateSourceB,
-		func(network *grid.Network) { network.Sources[1].RatingKVA = 3700 })
+// Source c has no rating, but after its hidden loss a pickup on feeder d would pass through the loop.
+func TestNoCloseDrawsOnABusThatALoopMaySupply(t *testing.T) {
+	f := leadertest.StartFixture(t, addStandbyFeeder("c1"), addFeederD, func(network *grid.Network) {
+		network.Switches = append(network.Switches,
+			grid.SwitchRecord{ID: "ad", From: "a4", To: "d1", NormallyOpen: true})
+	})
 	f.MoveByHand("x-cb", scenario.PositionClosed)
-	f.PlayFault("a3")
+	f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"c"}})
 	f.AdvanceTime(leadertest.SettleTime)
-	f.ExpectDead("a3")
+	expectRefusedPickup(t, f, "joined to the bus of source b through x-cb")
 }
 
 func TestReleaseAtTheBusOfASourceEndsOnlyTheHoldOfItsBusTie(t *testing.T) {

@@ -2,7 +2,6 @@ package term
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -35,19 +34,15 @@ func (t *Term) CheckSourceLoad(segment grid.SegmentIndex) error {
 			id, t.Model.Switches[sw].ID, remedy)
 	}
 	if breaker := t.findBackfedBreaker(source); breaker != grid.None {
-		return fmt.Errorf("the load of source %s is unknown while it may supply the bus of source %s through %s; "+
+		return fmt.Errorf("the load of source %s is unknown while it is joined to the bus of source %s through %s; "+
 			"open that path", id, t.Model.Sources[t.GetBreakerSource(breaker)].ID, t.Model.Switches[breaker].ID)
 	}
 	return nil
 }
 
-// findBackfedBreaker returns a closed breaker through which a feeder of source may supply load at the bus of another
-// source, or grid.None. That one need not be logged as lost, since the backfeed hides its loss.
-// It ignores a source whose feeders share no limit, since admission refuses a close on that feeder itself.
+// findBackfedBreaker returns a closed breaker of another source that a feeder of source reaches, or grid.None.
+// That path hides the loss of either source, after which it and the other source carry the load of both.
 func (t *Term) findBackfedBreaker(source grid.SourceIndex) grid.SwitchIndex {
-	if !t.Limits.HasSharedLimits(source) && math.IsInf(t.Draft.GetAllowanceKW(source), 1) {
-		return grid.None
-	}
 	bus := t.Model.Sources[source].Segment
 	var heads []grid.SegmentIndex
 	for _, sw := range t.Model.Segments[bus].Switches {
@@ -58,13 +53,9 @@ func (t *Term) findBackfedBreaker(source grid.SourceIndex) grid.SwitchIndex {
 	breakers := t.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return !t.Draft.Laterals.Contains(far) && t.Draft.IsClosed(sw) && !t.Draft.IsDead(far)
 	}, heads...).Breakers
-	isOtherPath := func(sw grid.SwitchIndex) bool { return t.Draft.MayAddLoad(sw) && !slices.Contains(breakers, sw) }
 	for _, breaker := range breakers {
-		for _, side := range t.Model.Switches[breaker].Segments {
-			if far := &t.Model.Segments[side]; far.Source != grid.None && side != bus &&
-				(far.KW != 0 || slices.ContainsFunc(far.Switches, isOtherPath)) {
-				return breaker
-			}
+		if !slices.Contains(t.Model.Switches[breaker].Segments[:], bus) {
+			return breaker
 		}
 	}
 	return grid.None
