@@ -80,7 +80,7 @@ func (b *Blocker) findTagReach(tag *statepb.Tag, closing grid.SwitchIndex) (reac
 
 // listNeedlessBlocks returns the switches whose blocks tag holds and no longer needs. While it has no supply, it keeps
 // them, so that a close by hand after a trip finds them in force. Only a do-not-energize tag, whose work begins then,
-// gives up those beyond an open tie: all of them, or after a trip those whose tie no longer borders its members.
+// gives up those beyond an open tie: all of them or, unless people have isolated it, those whose tie no longer borders it.
 func (b *Blocker) listNeedlessBlocks(tag *statepb.Tag, reach tagReach) []grid.SwitchIndex {
 	needless := slices.DeleteFunc(slices.Clone(b.switchesByHolder[tag.Id]), func(sw grid.SwitchIndex) bool {
 		return slices.Contains(reach.required, sw) || slices.Contains(reach.beyondTies, sw) ||
@@ -89,7 +89,7 @@ func (b *Blocker) listNeedlessBlocks(tag *statepb.Tag, reach tagReach) []grid.Sw
 	if reach.isSupplied || len(needless) == 0 {
 		return needless
 	}
-	keepsTies := tag.Confirmed && slices.ContainsFunc(reach.members, b.bordersTrippedSwitch)
+	keepsTies := tag.Confirmed && slices.ContainsFunc(reach.members, b.bordersAutomaticOpen)
 	former := b.Walker.ListPossibleSupplyPaths(func(sw grid.SwitchIndex) bool {
 		device := &b.Model.Switches[sw]
 		return !device.NormallyOpen || b.Draft.MayConduct(sw) || b.Draft.Switch(sw).Tripped ||
@@ -98,9 +98,11 @@ func (b *Blocker) listNeedlessBlocks(tag *statepb.Tag, reach tagReach) []grid.Sw
 	return slices.DeleteFunc(needless, func(sw grid.SwitchIndex) bool { return slices.Contains(former, sw) })
 }
 
-func (b *Blocker) bordersTrippedSwitch(segment grid.SegmentIndex) bool {
+// bordersAutomaticOpen reports a switch of segment that protection, a grant or an automatic command has opened.
+func (b *Blocker) bordersAutomaticOpen(segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(b.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		return b.Draft.Switch(sw).Tripped && !b.Draft.IsClosed(sw)
+		record := b.Draft.Switch(sw)
+		return (record.Tripped || record.MovedByAutomation) && !b.Draft.IsClosed(sw)
 	})
 }
 

@@ -52,3 +52,12 @@ func TestNoRecloseRepeatsACloseByHandOntoAnIsolatedTag(t *testing.T) {
 		return nil
 	})
 }
+
+func TestBlocksBeyondATieOutlastTheIsolationOfAFault(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.AddReclosing("a-cb", "b-cb"))
+	f.PlaceConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a4"})
+	f.PlayFault("a3")
+	f.AdvanceTime(leadertest.SettleTime)
+	f.ExpectDead("a3 a4")
+	f.ExpectBlocked("a-cb b-cb")
+}
