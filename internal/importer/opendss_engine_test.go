@@ -90,6 +90,7 @@ func TestOpenDSSNotesWhatMaySurprise(t *testing.T) {
 		{"New Load.town kw=5", "a duplicate `New` edits the element of that name, and adds none: load.town"},
 		{"New Load.x like=town bus1=n2\n~ kw=5", "edits the element that was copied, not the copy: load.town"},
 		{"New PVSystem.p bus1=n3 pf=0.9 kvarmaxabs=90", "runs at the higher: pvsystem.p"},
+		{"Vsource.source.mvasc1=900", "OpenDSS gives it a negative one: vsource.source"},
 		{"New Recloser.r Line.far normal=open", "as their normal position: recloser.r"},
 		{
 			`New RegControl.r transformer=regulator winding=2 reversible=yes

@@ -26,6 +26,9 @@ Most refusals are moves of a locked `SwtControl`, which the generator draws ofte
 A tester (a model) then found three more. A `SwtControl` that was disabled after its `Solve` had not moved, so an open switch came in closed. An edit of a geometry after its use was ignored, and is now refused.
 The third was a regression of the fix: a suppressed `action` was refused although an `Open` command had the same effect. Each has a case in those tests.
 
+Of 2,000 further scripts from seed 700001, 1,922 match, 68 are refused, the engine fails on 9, and one differs by 0.002 pu. Its `mvasc1` exceeds 1.5 times its `mvasc3`, so the engine's zero-sequence impedance is negative.
+The import uses 0, which gives the loaded phase the lower voltage, and now says so in a note. It is not refused, since any script that sets only a low `mvasc3` has it.
+
 ## Published feeders
 
 The 101 scripts of `dss-extensions/electricdss-tst` that imported before these fixes give the same networks, byte for byte. The engine ran each master file below, and then solved again at constant power.

@@ -87,6 +87,10 @@ func (c *circuit) readSource(object *dss.Object) {
 		}
 		z1, z0 = impedance.deriveForms(kv)
 	}
+	if impedance.form != "z" && impedance.mva1 > 1.5*impedance.mva3 {
+		c.addNote("assumed: a source whose mvasc1 exceeds 1.5 times its mvasc3 has no zero-sequence impedance; "+
+			"OpenDSS gives it a negative one", object.String())
+	}
 	b := &branch{Object: object, terminals: []terminal{c.parseTerminal(object, busText, 3, 3)}, sourceKV: kv}
 	b.admittance, b.injected = invertImpedance(newSequenceMatrix(3, z1, z0)), make([]complex128, 3)
 	for row := range 3 {
