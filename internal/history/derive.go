@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -207,8 +208,12 @@ func (d *derivation) compareSegment(previous, record *statepb.Segment) {
 	d.compareSource(previous, record)
 	d.compareSupply(previous, record)
 	d.compareIncident(previous, record)
-	if previous.Dead && !record.Dead && d.isStillTagged(index) {
-		d.addEvent(fenmarkv1.Event_KIND_TAG, at, "DANGER: %s was energized under a do-not-energize tag", at.element)
+	if previous.Dead && !record.Dead && d.isStillTagged(index, math.MaxInt64) {
+		text := "DANGER: %s was energized under a do-not-energize tag"
+		if !d.isStillTagged(index, d.dateSupply(index)+supplyDateToleranceMS) {
+			text = "DANGER: %s is live under a do-not-energize tag, and has been since before that tag"
+		}
+		d.addEvent(fenmarkv1.Event_KIND_TAG, at, text, at.element)
 	}
 	if text, ok := conditionTexts[record.Condition]; ok && record.Condition != previous.Condition {
 		d.addEvent(fenmarkv1.Event_KIND_CONDITION, at, text, at.element)
@@ -218,11 +223,25 @@ func (d *derivation) compareSegment(previous, record *statepb.Segment) {
 	}
 }
 
-// isStillTagged reports whether segment carries a do-not-energize tag that the entry does not release.
-func (d *derivation) isStillTagged(segment grid.SegmentIndex) bool {
+// supplyDateToleranceMS exceeds the error of a supply's time that a late report gives.
+const supplyDateToleranceMS = 2000
+
+// dateSupply returns the wall time at which the supply of segment that the entry logs began.
+func (d *derivation) dateSupply(segment grid.SegmentIndex) int64 {
+	for _, correction := range slices.Backward(d.entry.OutageCorrections) {
+		if grid.SegmentIndex(correction.Segment) == segment && !correction.Refutes {
+			return correction.EndWallMs
+		}
+	}
+	return d.entry.WallMs
+}
+
+// isStillTagged reports whether segment carries a do-not-energize tag from no later than the wall time placedByMS, that
+// the entry does not release.
+func (d *derivation) isStillTagged(segment grid.SegmentIndex, placedByMS int64) bool {
 	return d.before.IsSegmentTagged(segment) && slices.ContainsFunc(d.before.Tags(), func(tag *statepb.Tag) bool {
 		return tag.Bus != grid.None && !tag.LiveLine && d.model.Buses[tag.Bus].Segment == segment &&
-			!slices.Contains(d.entry.RemovedIds, tag.Id)
+			tag.PlacedWallMs <= placedByMS && !slices.Contains(d.entry.RemovedIds, tag.Id)
 	})
 }
 

@@ -283,3 +283,14 @@ func TestLateRecordCorrectsAMarkedLateral(t *testing.T) {
 		return nil
 	})
 }
+
+func TestSupplyThatPrecededATagIsNotSaidToFollowIt(t *testing.T) {
+	for supplyAtS, expected := range map[int]string{5: "has been since before that tag", 15: "was energized under"} {
+		f, _ := playEvents(t, networkText, fmt.Sprintf(`{"at_s": 1, "type": "manual_switch", "switches": ["s2"], "position": "open"},
+			{"at_s": 3, "type": "radio_down", "switches": ["s2"], "for_s": 20}, {"at_s": 10, "type": "tag", "bus": "c"},
+			{"at_s": %d, "type": "manual_switch", "switches": ["s2"], "position": "closed"}`, supplyAtS))
+		if !f.hasText("", expected) {
+			t.Errorf("with a supply at %d s, the events are %q, expected %q", supplyAtS, f.listTexts(""), expected)
+		}
+	}
+}
