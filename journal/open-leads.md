@@ -16,7 +16,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 | `ec42ee67` | The replay refutes a counterexample of the audit. In the first seed, a grant's open follows a failed shot by 0.17 s. | 31030032, 31030087, and with `--devices dnp3` 31131078 |
 
 - At `e2f1adbd`, a close overloads an element in the seeds 42001961, 42003741, 42004358 and 46000986 of `--ordinary --practices`. None is traced.
-- On real processes, `GetFeeder` showed a blown fuse's lateral as live for over 5 s around a failure, and one history event said "energized under a tag" for a supply that preceded the tag ([last check](last-check.md)).
+- On real processes, `GetFeeder` showed a blown fuse's lateral as live for over 5 s around a failure ([last check](last-check.md)).
 - All three runs of `soak --ordinary` in that check stranded load, and in one, two blocks of reclosing outlasted their tags by 25 and 27 s. The soak's check of approvals ignores that a return to normal replaces one.
 - At `10bd9a5b`, `soak --ordinary --feeders 30 --duration 4m` strands nothing with the seeds 614001 and 614002. Each still ends one to three blocks of reclosing late, just after a replica's disk was rolled back or damaged. That is not traced.
 - At `a1110f01`, 177 of the 200,000 default seeds from 61000001 failed, and 152 of those restored late or stranded load. The five unsafe ones have cases, and fail at `4c09f4e0` too. These have none, and are not traced:

@@ -70,11 +70,12 @@ func (w writer) predictTag(r *fenmarkv1.PlaceTagRequest) (effects advice.Effects
 		return w.advisor.PredictSwitchTag(model.SwitchByID[r.GetSwitch()])
 	}
 	var attested []string
+	positions := map[int32]bool{}
 	for _, id := range r.GetOpenFuses() {
 		if w.leader.MayPrecedeClosedMark(model.SwitchByID[id]) {
 			effects = append(effects, advice.PredictIgnoredAttestation(id)...)
 		} else {
-			attested = append(attested, id)
+			attested, positions[int32(model.SwitchByID[id])] = append(attested, id), false
 		}
 	}
 	if segment := model.GetSegmentOfBus(r.GetBus()); r.GetKind() == fenmarkv1.PlaceTagRequest_KIND_LIVE_LINE {
@@ -84,6 +85,7 @@ func (w writer) predictTag(r *fenmarkv1.PlaceTagRequest) (effects advice.Effects
 	}
 	if len(attested) > 0 {
 		effects = append(effects, advice.PredictAttestation(attested)...)
+		effects = append(effects, w.advisor.PredictStatedPositions(positions)...)
 	}
 	return effects
 }

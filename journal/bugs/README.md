@@ -292,6 +292,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [history-list-incomplete-without-warning](history-list-incomplete-without-warning.md) | The audit log was exported empty, with no warning |
 | [history-omits-outage-ended-before-report](history-omits-outage-ended-before-report.md) | The report's interruptions differed from the plant's |
 | [history-pages-sleep-in-their-slots](history-pages-sleep-in-their-slots.md) | Pages of the history waited for it in their slots |
+| [history-supply-under-tag](history-supply-under-tag.md) | The history said that a supply which preceded a tag had defeated it |
 | [hold-dropped-after-partial-resupply](hold-dropped-after-partial-resupply.md) | A partial resupply ended the rest of a hold |
 | [hold-ends-behind-possible-trip](hold-ends-behind-possible-trip.md) | A supply on one side of a blown fuse ended the hold on the other |
 | [hold-ends-without-release](hold-ends-without-release.md) | A report of no fault ended the hold of a pulled fuse |

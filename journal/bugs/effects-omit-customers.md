@@ -6,4 +6,6 @@ Found by a tester (a model). A release counted 95 customers where 476 were energ
 
 **Fix.** The release also counts the dead segments that closed switches join to the held ones. The mark counts all that its open separates from the source.
 
+The completion of an order and a tag's `--open-fuse` counted no customers at all. Each now names the load that its positions leave with no source (`TestCompletionAndAttestationCountTheLoadThatTheyCutOff`).
+
 **Test.** `TestHoldReleaseCountsTheLaterals`, `TestOpenMarkCountsTheLoadThatItsOpenHasDropped`.

@@ -2,6 +2,7 @@ package advice
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -127,8 +128,33 @@ func (a *Advisor) PredictOrderEnd(order *statepb.Order, moves []*statepb.OrderSt
 			effects = append(effects, a.warnOfStatedClose(sw, isClosed)...)
 		}
 	}
-	return append(effects, buildWarning("Automation may then switch %s at once, where no tag, hold or other order "+
+	effects = append(effects, buildWarning("Automation may then switch %s at once, where no tag, hold or other order "+
 		"prevents that.", a.NameSegments(state.ConvertIndexes[grid.SegmentIndex](order.Segments)))...)
+	return append(effects, a.PredictStatedPositions(positions)...)
+}
+
+// PredictStatedPositions returns the load that a write cuts off from its source by recording positions, in which true
+// means closed.
+func (a *Advisor) PredictStatedPositions(positions map[int32]bool) Effects {
+	isClosed := func(sw grid.SwitchIndex) bool {
+		position, isStated := positions[int32(sw)]
+		return position || !isStated && a.current.IsClosed(sw)
+	}
+	var cutOff []grid.SegmentIndex
+	for _, sw := range slices.Sorted(maps.Keys(positions)) {
+		for _, side := range a.model.Switches[sw].Segments {
+			if positions[sw] || slices.Contains(cutOff, side) || a.walker.FindSupplyPath(a.current.IsClosed, side) == nil {
+				continue
+			}
+			if component := a.walker.WalkClosed(isClosed, side); !component.IsSupplied() {
+				cutOff = append(cutOff, component.Segments...)
+			}
+		}
+	}
+	if len(cutOff) == 0 {
+		return nil
+	}
+	return buildWarning("By the recorded positions, that leaves %s with no source.", a.nameLoad(cutOff))
 }
 
 // warnOfStatedClose returns the dangers of a close of sw, if all switches end in the positions that isClosed gives.

@@ -73,3 +73,12 @@ func TestCompletionWarnsThatItOverridesAMark(t *testing.T) {
 	f.MarkPosition("a34", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	f.ExpectEffects(request, `OVERRIDES the latest mark of a34`)
 }
+
+func TestCompletionAndAttestationCountTheLoadThatTheyCutOff(t *testing.T) {
+	dryRun := &fenmarkv1.WriteOptions{DryRun: true, Reason: "work"}
+	f := leadertest.StartFixture(t, leadertest.AddLateralOfKindFuse("a4", "y"), leadertest.MakeManual("a34", ""))
+	f.ExpectEffects(&fenmarkv1.PlaceTagRequest{Bus: "y", OpenFuses: []string{"s-y"}, Options: dryRun},
+		`leaves .* \(y\) with no source`)
+	f.ExpectEffects(&fenmarkv1.CompleteOrderRequest{Id: f.OpenOrder("open a34"), Options: dryRun},
+		`leaves .* \(a4 and y\) with no source`)
+}
