@@ -15,6 +15,8 @@ Its load is `possible_trip` until its own mark. The rule runs at the mark, and a
 
 **Regression.** A tester (a model) found that the open mark of a tie that had always been open listed the neighbour's load. The marked switch must now have been closed at the loss, and the flag of a switch that tripped is no exit (`TestOpenMarkOfAnOpenTieListsNoTripOfTheNeighbour`).
 
+That tester also found the same loss with a fault before the marked switch, and no indicator above. A measured sag then counts in place of the exit (`TestOpenMarkBeyondAnUnindicatedFaultKeepsItListed`).
+
 **Cost.** If protection further up cleared the fault instead, a crew must still mark that switch closed.
 
 **Tests.** The case of that name, which failed under 21 of 21 seeds, `TestOpenMarkBelowATrippedManualRecloserKeepsItsLoadListed` and `TestOpenMarkOfATrippedManualRecloserLocatesNoFaultBehindIt`.

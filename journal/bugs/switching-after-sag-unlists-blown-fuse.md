@@ -9,3 +9,10 @@ Found by a tester (a model), with no failure. A fuse blew behind a breaker with 
 **Cost.** If that sag came from a feeder whose controllers are all silent, those laterals are `possible_trip` until a patrol.
 
 **Test.** `TestOpenJustAfterASagHidesNoBlownFuse`.
+
+## A fuse that blows at a reclose
+
+Another tester (a model) found that the trip of a fuse-saving breaker with no indicator also hid the fuse that blew at its reclose (`fuse-saving-trip-unlists-blown-fuse`).
+A sag that follows the report of the breaker's last loss now counts, if the reclose has held and no other switch has flagged or tripped. `TestFuseThatBlowsAtTheRecloseOfABreakerWithNoIndicatorIsListed` shows it.
+
+It stays hidden if one report carries both sags, as on a slow radio. Only a breaker's sags are examined, so a fuse-saving recloser with no indicator hides it too, unless an indicator lies above.

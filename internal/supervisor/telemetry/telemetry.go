@@ -67,6 +67,8 @@ type Link struct {
 type CurrentSample struct {
 	SampledAfter time.Duration
 	CurrentA     uint32
+	// Sequence is that of the last event of the status.
+	Sequence uint64
 }
 
 // CurrentDrop holds the currents of the statuses before and after the passage in the event with Sequence.
@@ -305,7 +307,7 @@ func (t *Table) storeReport(now time.Duration, sw grid.SwitchIndex, report *fiel
 		report.Flags.Has(fieldlink.FlagEarlierSag) && !link.Flags.Has(fieldlink.FlagSag|fieldlink.FlagEarlierSag)
 	if device := &t.model.Switches[sw]; hasNewSag && link.IsHeard() &&
 		device.Heads != grid.None && device.Indicator == grid.IndicatorNone {
-		link.BeforeSag = CurrentSample{link.SampledAfter, link.Status.CurrentA}
+		link.BeforeSag = CurrentSample{link.SampledAfter, link.Status.CurrentA, link.Status.Sequence}
 		link.ChangeCount++
 	}
 	if len(report.Events) > 0 && link.addEvents(report.Events) || changes != 0 {

@@ -237,3 +237,37 @@ func TestPatrolledSegmentWithOnlyAManualTieNamesTheOpenMark(t *testing.T) {
 	f.AdvanceTime(leadertest.SettleTime)
 	f.ExpectMatch(f.GetNextAction("a3").Text, "Once a crew sees that a23 is open")
 }
+
+func TestOpenMarkBeyondAnUnindicatedFaultKeepsItListed(t *testing.T) {
+	for _, hasFault := range []bool{true, false} {
+		f := leadertest.StartFixture(t, removeIndicator("a-cb"), leadertest.MakeManual("a12", "recloser"),
+			leadertest.RemoveController("a23"))
+		if hasFault {
+			f.PlayFault("a2")
+		}
+		f.AdvanceTime(leadertest.SettleTime)
+		f.MoveByHand("a23", scenario.PositionOpen)
+		f.AdvanceTime(time.Second)
+		f.MarkPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+		f.AdvanceTime(leadertest.SettleTime)
+		leadertest.ExpectEqual(t, "whether a12 may have tripped",
+			f.GetTerm().Draft.MayHaveTripped(f.Model.SwitchByID["a12"]), hasFault)
+	}
+}
+
+func TestFuseThatBlowsAtTheRecloseOfABreakerWithNoIndicatorIsListed(t *testing.T) {
+	saveFuses := leadertest.ChangeSwitch("a-cb", func(record *grid.SwitchRecord) {
+		record.RecloseS, record.ResetS, record.FuseSaving, record.LineTest = []float64{0.5, 5}, 3, true, new(false)
+	})
+	for _, test := range []struct {
+		bus                        string
+		clearsAfter, incidentCount int
+	}{{"x", 0, 1}, {"x", 1, 0}, {"a1", 1, 0}, {"a1", 2, 0}, {"a3", 1, 0}} {
+		f := leadertest.StartFixture(t, removeIndicator("a-cb"), saveFuses, leadertest.AddLateralOfKindFuse("a1", "x"))
+		f.BeginEvent(scenario.Event{Type: scenario.Fault, Bus: test.bus, ClearsAfter: test.clearsAfter})
+		f.AdvanceTime(2 * leadertest.CompactionTime)
+		if count := len(f.GetTerm().Draft.ListLateralIncidents()); count != test.incidentCount {
+			t.Errorf("%+v: the incident count is %d", test, count)
+		}
+	}
+}

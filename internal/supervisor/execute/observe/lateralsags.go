@@ -12,6 +12,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 	"fenmark.example/fenmark/internal/supervisor/timeline"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // No passage shows a fuse that blows between a breaker with no indicator and the first switch that has one. A sag and a
@@ -63,7 +64,8 @@ func (o *Observer) examineSag(breaker grid.SwitchIndex) {
 		return
 	}
 	e := o.NewEstimate()
-	if wasSwitched && o.mayExplainSag(e.Timeline, breaker, supplied.Segments) {
+	if wasSwitched && o.mayExplainSag(e.Timeline, breaker, supplied.Segments) &&
+		!o.isSagAtReclose(e.Timeline, breaker, supplied.Segments) {
 		return
 	}
 	passage := estimate.LateralPassage{Sequence: drop.Sequence, Age: o.Now - last.reportedAt, Entry: entry}
@@ -85,6 +87,32 @@ func (o *Observer) examineSag(breaker grid.SwitchIndex) {
 	if len(passage.Candidates) > 0 && !o.mayShareSag(e.Timeline, breaker, hasChanged) {
 		o.openIncident(breaker, passage, telemetry.CurrentDrop{})
 	}
+}
+
+// isSagAtReclose reports that the latest sag of a fuse-saving breaker followed the loss of its last trip, that its
+// reclose has held, and that no other switch around segments has flagged current or tripped in that sequence.
+func (o *Observer) isSagAtReclose(l *timeline.Timeline, breaker grid.SwitchIndex, segments []grid.SegmentIndex) bool {
+	own, side := l.GetSwitch(breaker), o.GetSourceSide(breaker).Opposite()
+	lost := len(own.Events) - 1
+	for lost > 0 && !switchio.IsLoss(own.Events, lost, int(side)) {
+		lost--
+	}
+	if !own.Device.FuseSaving || lost <= 0 || own.Events[lost].Sequence > o.lastSags[breaker].examined.Sequence ||
+		!own.IsLastClosed() || own.Events[len(own.Events)-1].Cause != switchio.CauseReclose {
+		return false
+	}
+	lostAt := l.DateEvent(own, lost)
+	mayHoldCurrent := func(t timeline.Terminal) bool {
+		for index := 1; index < len(t.Events); index++ {
+			if (t.IsTrip(index) || t.IsPassage(index)) && !l.IsBeforeBy(l.DateEvent(t.Switch, index), lostAt, l.Window) {
+				return t.Index != breaker
+			}
+		}
+		return false
+	}
+	return !slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
+		return !o.Draft.Laterals.Contains(segment) && slices.ContainsFunc(l.GetSegment(segment).Terminals, mayHoldCurrent)
+	})
 }
 
 // mayExplainSag reports an event around segments, since the status before the sag of breaker, that a fault may have

@@ -27,7 +27,7 @@ func (o *Observer) recordTripAboveMark(sw grid.SwitchIndex) {
 			continue
 		}
 		l, record := o.NewTimeline(), o.Draft.Switch(protection)
-		dead, lostAt := o.findLossWithExit(l, device.Across(side))
+		dead, lostAt := o.findLossWithFault(l, device.Across(side), o.isUnindicatedSupply(l, side))
 		markedMS := max(record.Inferred.GetLogTimeMs(), record.SightingDroppedMs)
 		precedesLoss := func(ms uint64) bool { return l.IsBefore(timeline.NewLogInstant(term.FromMS(ms)), lostAt) }
 		if dead == grid.None || markedMS != 0 && !precedesLoss(markedMS) ||
@@ -67,9 +67,18 @@ func (o *Observer) findManualProtection(segment grid.SegmentIndex) grid.SwitchIn
 	return grid.None
 }
 
-// findLossWithExit returns a dead segment of the zone of start, or grid.None, and the start of its outage. Fault
-// current may have left the zone through one of its controllers at that time.
-func (o *Observer) findLossWithExit(l *timeline.Timeline, start grid.SegmentIndex) (grid.SegmentIndex, timeline.Moment) {
+// isUnindicatedSupply reports that segment counts as live, and that no indicator lies on its supply path.
+func (o *Observer) isUnindicatedSupply(l *timeline.Timeline, segment grid.SegmentIndex) bool {
+	return !o.Draft.IsDead(segment) && !slices.ContainsFunc(o.Walker.FindSupplyPath(o.Draft.IsClosed, segment),
+		func(sw grid.SwitchIndex) bool { return l.GetSwitch(sw).HasUsableIndicator() })
+}
+
+// findLossWithFault returns a dead segment of the zone of start, or grid.None, and the start of its outage. Fault
+// current may have left the zone through one of its controllers at that time. If isUnindicated, no passage would show
+// a fault before them, so a measured sag counts too.
+func (o *Observer) findLossWithFault(
+	l *timeline.Timeline, start grid.SegmentIndex, isUnindicated bool,
+) (grid.SegmentIndex, timeline.Moment) {
 	for _, segment := range zone.Find(o.Model, o.Draft.IsClosed, start).Segments {
 		if !o.Draft.IsDead(segment) || o.Draft.Laterals.Contains(segment) {
 			continue
@@ -77,6 +86,7 @@ func (o *Observer) findLossWithExit(l *timeline.Timeline, start grid.SegmentInde
 		s := l.GetSegment(segment)
 		for _, t := range s.Terminals {
 			if loss, _ := l.ReadLoss(t, s.Phase); loss.ExitCount > 0 ||
+				isUnindicated && loss.HasSag && !t.Device.LatchedFlags ||
 				loss.EntryCount > 0 && !loss.HasTripped && t.Device.Indicator == grid.IndicatorUndirected {
 				return segment, l.DatePhase(s, s.Phase)
 			}
