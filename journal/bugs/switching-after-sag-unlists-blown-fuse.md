@@ -16,3 +16,4 @@ Another tester (a model) found that the trip of a fuse-saving breaker with no in
 A sag that follows the report of the breaker's last loss now counts, if the reclose has held and no other switch has flagged or tripped. `TestFuseThatBlowsAtTheRecloseOfABreakerWithNoIndicatorIsListed` shows it.
 
 It stays hidden if one report carries both sags, as on a slow radio. Only a breaker's sags are examined, so a fuse-saving recloser with no indicator hides it too, unless an indicator lies above.
+That stays open as `unindicated-recloser-unlists-blown-fuse`, with an expected failure: the order of the breaker's sag and that recloser's trip would need two clocks, and a sag has no time.

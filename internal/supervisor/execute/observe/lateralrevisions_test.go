@@ -1,6 +1,7 @@
 package observe_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 func playTemporaryFault(f *leadertest.Fixture, bus string, duration time.Duration) {
@@ -270,4 +272,18 @@ func TestFuseThatBlowsAtTheRecloseOfABreakerWithNoIndicatorIsListed(t *testing.T
 			t.Errorf("%+v: the incident count is %d", test, count)
 		}
 	}
+}
+
+func TestFuseThatBlowsAtTheRecloseOfARecloserWithNoIndicatorIsListed(t *testing.T) {
+	f := leadertest.StartFixture(t, removeIndicator("a-cb"), addRecloser("a12"), removeIndicator("a12"),
+		leadertest.ChangeSwitch("a12", func(record *grid.SwitchRecord) { record.FuseSaving, record.LineTest = true, new(false) }),
+		leadertest.AddLateralOfKindFuse("a2", "x"))
+	f.PlayFault("x")
+	f.AdvanceTime(2 * leadertest.CompactionTime)
+	knownbug.ExpectFailure(t, "unindicated-recloser-unlists-blown-fuse", func() error {
+		if !f.GetTerm().Draft.MayHaveTripped(f.Model.SwitchByID["s-x"]) {
+			return errors.New("the blown fuse s-x is no candidate of an incident")
+		}
+		return nil
+	})
 }
