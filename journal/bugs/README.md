@@ -746,6 +746,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [silent-meter-lowers-measured-load](silent-meter-lowers-measured-load.md) | A short radio outage left a segment's measured load too low |
 | [silent-name-server](silent-name-server.md) | One silent name server kept healthy replicas from electing a leader |
 | [silent-recloser-after-restart](silent-recloser-after-restart.md) | A later outage voided the proof of a silent recloser's trip |
+| [silent-segment-keeps-cleared-fault](silent-segment-keeps-cleared-fault.md) | Open: a cleared fault between silent switches takes their backup out of use |
 | [silent-sensor-lets-mark-erase-fault](silent-sensor-lets-mark-erase-fault.md) | An early closed mark erased a fault whose sensor was silent |
 | [silent-tie-delays-isolation](silent-tie-delays-isolation.md) | A silent tie delayed isolation by the longest sequence in the network |
 | [silent-tie-invents-trip](silent-tie-invents-trip.md) | Current that left through a silent tie proved a trip of a silent recloser |
