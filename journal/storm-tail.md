@@ -15,6 +15,18 @@ Unless stated, the storms here were simulated at `d5d803f5`, on seeds that no ea
 | `grid-loss`, 100 feeders, near `200c74b0` | 3, 617001 | 0 | | | |
 | `soak --ordinary`, 30 feeders, real | 1, 614001 | 1 | A takeover assumes a failed line test: 2 incidents, 10 segments | | [Fixed](bugs/takeover-strands-every-outage.md) |
 
+### A second look at the missed time limits
+
+Nine `hurricane` storms from seed 530001, at `ec8eac45`, missed time limits on three feeders. Each was replayed at `452fa9ce` with only its neighbouring feeders. One of the three waits for a silent recloser.
+
+| seed, feeder | segments | cause | replay |
+| --- | --- | --- | --- |
+| 530001, f6 | 7 | A lost mast silences the backup, whose recloser has three untested shots. | The same |
+| 530008, f24 | 5 | [A cleared fault between silent switches](bugs/silent-segment-keeps-cleared-fault.md) | The same |
+| 530006, f17 | 7 | After the last shot of a recloser, a segment with no sensor stayed `unproved` for a missing report, although both neighbours were cleared. Not traced further. | 0 of 12 seeds, and 1 of 7 at `ec8eac45`. That does not show a fix. |
+
+Three `hurricane-peak` storms of 300 feeders from seed 530001, at `a92f2576`, missed no limit.
+
 ## The tail
 
 The three hurricanes and twelve derechos have 7,855 samples, with a p50 of 24.2 s, a p95 of 56.7 s and a p99 of 1,655 s. Of those, 3.84% exceed 75 s, and the aim allows 1%.
