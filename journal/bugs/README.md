@@ -517,6 +517,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [one-way-replica-shortens-vote-wait](one-way-replica-shortens-vote-wait.md) | A candidate gave up on a slow voter, counting on a replica that received nothing |
 | [only-diverged-replica-reaches-field](only-diverged-replica-reaches-field.md) | Queries were refused while only a diverged replica reached the field |
 | [only-field-link-returns-on-slow-radio](only-field-link-returns-on-slow-radio.md) | A leader kept polling through its dead link after a working one had returned |
+| [open-before-order-widens-failed-test](open-before-order-widens-failed-test.md) | A failed test counts as reaching a segment that a crew had cut off before its order (open) |
 | [open-before-trip-proves-fuse-open](open-before-trip-proves-fuse-open.md) | An unmarked open just before a trip made an intact fuse count as open |
 | [open-by-hand-counts-as-trip](open-by-hand-counts-as-trip.md) | A person's outage counted as a trip or a lost source, and was backfed |
 | [open-by-hand-just-after-loop-trips](open-by-hand-just-after-loop-trips.md) | The trips of a loop explained an unmarked open |
