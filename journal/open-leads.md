@@ -58,26 +58,21 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - Testers saw each of these once, and nobody has tried to repeat them: a trip during an empty battery that the history calls an open to isolate, a false outage at the completion of an order that opens before it closes, and alarms that omit customers for 3 to 6 s after an open at a lost source.
 - One real run's history showed a dead trunk segment as supplied for 27 s, and another logged one loss of a source as two.
 - When two sources return together, the one that reports first can take the utility's allowance for load of a low priority.
-- At a load average near 190 on 32 cores, `TestEarlierReleaseUtilityResumes/second-release` failed once: the healthy `f1` and `f3` became `faulted` beside the stored fault of `f2`, and stayed so. Its controllers were probably silent for a moment after the upgrade. 18 further runs passed.
 - At `7e559b80`, one recorded run on real processes left two reclosers blocked at its end, and four segments `close_refused` for over 60 s. It also omitted five dead segments from a list, each near a failure.
 - In one recorded run, `admin backup` exited with status 3 in 3 of 63 attempts. It does not repeat a download that fails.
 - A manual tie that was marked open, closed with no mark, and then marked and opened again left a healthy segment `faulted`, in one run.
 - In one loss of 1,000 feeders on a loaded machine, a whole feeder became held. The plant may have sensed late.
 - After a report of a found fault behind a recloser with no controller, one run listed the healthy segment upstream as `faulted`. It did not repeat on a small network.
-- After a crew's open in a first dead time, automation opens a `start` switch behind it, and the audit reports `close_onto_fault`. That looks like a false alarm. One other audit says that a breaker could reclose onto a confirmed tag behind a blown fuse. Neither is traced.
+- One audit says that a breaker could reclose onto a confirmed tag behind a blown fuse. It is not traced.
 - At `7a77a582`, with an order on a manual tie, a loss of the neighbour's source 30 ms after a trip leaves an upstream zone `unproved`. `d5d803f5` restores it.
 - At `bd396925`, with `--ordinary --practices --with fuses,tags,reclosing`, seed 610000111 lists a healthy segment as `faulted`, and 610000174 holds one needlessly.
+- At `4c1726a6`, with `--ordinary --practices`, seed 82004416 clears a shown fault behind a fuse whose two marks commit in reverse order, and 82003531 lists no blown fuse. A plan energizes what a person has opened in 82003596, 82003995 and 82006569.
+  In the last, an operator opens the dead breaker of a lost source, so the audit may be wrong. None is traced further.
 
 These seeds of `--ordinary --practices` were traced near `a0c9903a`, and are not fixed:
 
 | seeds | what |
 | --- | --- |
-| 52000477 | The estimate takes a silent, closed recloser as open. A crew has closed a silent tie, so the current that `hasOnlyTrip` ascribes to that recloser left through the tie. |
-| 52000292, 5801108 | A late examination lowers a lateral's need of a line test, with no new report. No wrong move followed. |
-| 5801419, and 54000076 at `bab82f55` | A restriction rises with no new report. The second seed is not traced. |
-| 5800022 | A failed test's certain extent is too large if a crew opens a switch before its order is logged. |
-| 5801077, 610000096 | A grant opens a `start` switch in a first dead time, in a loop with no majority or after an open by hand further up. |
-| 610000237 | The estimate briefly excludes a grant's open. |
 | 5812078, a default seed | The audit reports an operator's probe as a test against a located fault. A crew opens a manual switch of that zone while the probe travels, which is probably why. |
 | 5801219 | The audit takes a reclose from the backfed bus of a lost source as a dead close. |
 
@@ -104,6 +99,12 @@ These failures are stated limits, or errors of a check. The seeds need `--ordina
 | 31031999 at `ec42ee67` | A line test meets a located fault. | The limit of a fuse that blows together with a trip above it. The breaker has no indicator, so one fault on the trunk beside that fuse gives the same readings. |
 | 44000755 at `e2f1adbd` | A shown fault is cleared. | A second fault in an unmarked loop masks it. A line test finds it, and its segment stays `faulted`. |
 | 740001680 at `4c912f05` | A failed test omits a segment that it reached. | A crew closes a tie while its uplink is down, and opens it once its battery is empty, so no report shows either move. |
+| 613000332 at `4c1726a6`, with `--with reclosing,tags` | The same | A crew closes a tie while no replica hears the field. Its grant opens it, and its battery is empty before any report. |
+| 612000079 at `4c1726a6`, with `--with fuses,crews,late-datagrams,batteries` | The same | An error of the check. It compares a shot that is assumed for a silent recloser with earlier shots, which are logged as tests of their own. |
+| 5801077 at `4c1726a6` | A grant opens a `start` switch in a first dead time. | The known issue `voltage-returns-during-grant-open`: an unmarked loop, and no majority. |
+| 82000204 and 82007498 at `4c1726a6`, and 83000247 with `--with reclosing,crews,indicator-kinds,fuses` | A shown fault on a lateral is cleared. | A crew pulls its fuse with no mark in a dead time, which gives the readings of a temporary fault. 82007498 is `early-open-mark-of-fuse-clears-fault`. No command reaches the fault. |
+| 82004483 at `4c1726a6` | A line test meets a located fault. | The limit of a fuse that blows 40 ms before the trip of a breaker with no indicator. |
+| 5801108 and 82002802 at `4c1726a6`, and 83000083 with the options of 83000247 | A need of a line test ends with no new event. | Probably a status with no event, which the check does not count. A returning controller's ends the examination of a mark, and the others exclude a test by time bounds. |
 | 31030836 at `ec42ee67` | A hold ends with no release. | An early open mark held live segments, and their voltage ended the hold. Both commits waited for a majority until after the real open, whose outage was then not restored. |
 | 31031079 at `ec42ee67` | The same | A found fault ends the hold of a second segment behind the same open fuse, as in seed 38300302 below. No close reaches it. |
 

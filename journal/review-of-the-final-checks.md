@@ -81,6 +81,8 @@ A second build lacked eight exemptions. It played their own cases, and 700 seeds
 
 ## Seeds that these sweeps left
 
+611001586, 610000096, 610000237 and 612000440 have since been [fixed](bugs/README.md). The [leads](open-leads.md#no-wrong-answer) explain 612000079 and 613000332.
+
 | options after `--ordinary --practices` | seed | failure |
 | --- | --- | --- |
 | `--with fuses,crews,late-datagrams,batteries` at `f702291b` | 612000374 | A crew closes a tie onto a fault beside a tag. A recloser tests its shot against that tag 2.5 s later, before its block arrives. Shrunk, it fails 4 of 13 runs, as at `d5d803f5`: the case `crew-tie-exposes-tag-to-reclose`. |
