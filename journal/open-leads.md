@@ -76,7 +76,7 @@ These seeds of `--ordinary --practices` were traced near `a0c9903a`, and are not
 | 5812078, a default seed | The audit reports an operator's probe as a test against a located fault. A crew opens a manual switch of that zone while the probe travels, which is probably why. |
 | 5801219 | The audit takes a reclose from the backfed bus of a lost source as a dead close. |
 
-At `ec8eac45`, `hurricane` seed 530006 leaves a segment with no sensor [`unproved` between cleared neighbours](storm-tail.md#a-second-look-at-the-missed-time-limits). Neither 12 replays at `452fa9ce` nor 1,800 lockouts of a small feeder at each commit repeated it.
+At `ec8eac45`, `hurricane` seed 530006 leaves a segment with no sensor [`unproved` between cleared neighbours](storm-tail.md#a-second-look-at-the-missed-time-limits). Neither 12 replays near `a92f2576` nor 1,800 lockouts of a small feeder at each commit repeated it.
 
 ## From reading the code
 

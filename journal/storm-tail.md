@@ -17,7 +17,7 @@ Unless stated, the storms here were simulated at `d5d803f5`, on seeds that no ea
 
 ### A second look at the missed time limits
 
-Nine `hurricane` storms from seed 530001, at `ec8eac45`, missed time limits on three feeders. Each was replayed at `452fa9ce` with only its neighbouring feeders. One of the three waits for a silent recloser.
+Nine `hurricane` storms from seed 530001, at `ec8eac45`, missed time limits on three feeders. Each was replayed at `a92f2576`, plus the change of `452fa9ce`, with only its neighbouring feeders. One of the three waits for a silent recloser.
 
 | seed, feeder | segments | cause | replay |
 | --- | --- | --- | --- |

@@ -30,4 +30,4 @@
 | attempt | the case | why it was not kept |
 | --- | --- | --- |
 | Cut off only the first zone, and the others while its close travels. | 32.7 s, as before | The other open is the backup of the isolating switch, so nothing is saved. |
-| Set the planner's `CanCloseDead` for slow switches with no line test. The last switch then closes dead while the tie travels. | 24.7 s. If the radio stays down, 33.7 s as before. | It puts dead closes into every restoration with slow switches, and only retests have been checked with them. A plan made while the tie travels could also join zones that must stay apart. The same 5 of 650 seeds failed with and without it (`fuzz --seed 58000000 --seeds 400`, and `--ordinary --seed 58100000 --seeds 250`). |
+| Set the planner's `CanCloseDead` for slow switches with no line test. The last switch then closes dead while the tie travels. | 24.7 s. If the radio stays down, 33.7 s as before. | It puts dead closes into every restoration with slow switches, and only retests have been checked with them. A plan made while the tie travels could also join zones that must stay apart. The same 6 of 650 seeds failed with and without it (`fuzz --seed 58000000 --seeds 400`, and `--ordinary --seed 58100000 --seeds 250`). |

@@ -9,6 +9,6 @@
   This one keeps its verdict, since [an inferred supply ends no logged fault](inferred-supply-ends-logged-fault.md), and so counts as dead.
   The planner then takes its closed switches as open, and finds no source for the live segments beyond it.
 - **Tried.** The judge took the lasting supplies beyond silent closed switches as the segment's own, and `HasReportedSupply` looked through those switches too.
-  The counted verdict cleared 1.5 s after the last reclose, but a fault was still imposed, for a reason that was not traced. The case and the storm failed as before.
+  The counted verdict cleared about 2 s after the last reclose, but a fault was still imposed, for a reason that was not traced. The case and the storm failed as before.
 - **Why it stopped there.** That rule is unsafe as it stands. Two live neighbours also surround a real fault that silent switches have isolated under their grants, once a tie supplies the far side.
   A fix must prove that the far side has no other supply, through any switch that is silent or has no controller. In the storm, it lies beside a silent open recloser.
