@@ -37,7 +37,7 @@ The goal was customer-minutes within 1% of the trace. It is missed. With `--mode
 | The same, after them | 14.3% | 0 | 0 |
 | The same, with a crew that marks each blown fuse open before it replaces it (not committed) | 1.9% | 0 | 0 |
 
-With the later fixes of lateral incidents, that short form lacks 16.6%, 13.2%, 9.5% and 2.1% under the seeds 1 to 4.
+With most of the later fixes of lateral incidents, the full storm lacks 14.6% and has two wrong answers. The short form lacks 16.6%, 13.2%, 9.5% and 2.1% under the seeds 1 to 4.
 
 Nearly all of the loss lies behind fuses that a temporary fault has blown. The simulated crew replaces such a fuse with a closed mark and a report of no fault, which is also what an intact fuse gets. Taking that pair for a
 blown fuse would invent interruptions at each inspection, so the report only gives the number of searches with no known fuse. The workload was left as it is.

@@ -14,4 +14,6 @@ Found by `fuzz`, seed 31030005. A fuse blew between a breaker with no indicator 
 
 **Cost.** Up to three bytes in two reports of each such switch of the source, after each sag. Controllers must be upgraded. Three lost reports in a row, or a failover, still hide the fuse, as the operating rules state.
 
+A tester (a model) found that the repeats can ride on copies 20 and 40 ms later, and be lost in the same fade. That hid 1 of 240 fuses in simulation, against 7 before.
+
 **Tests.** `TestBlownFuseIsListedOnceAfterTheReportOfItsSagIsLost`, and the case `shared-sag-unlists-blown-fuse`.

@@ -358,7 +358,30 @@ func isSuperseded(t timeline.Terminal, index int, indexes []int) bool {
 // hasIndicated reports that the switch of t had a good indicator at the time of c, and has recorded that time.
 func (x Examiner) hasIndicated(t timeline.Terminal, c current) bool {
 	return x.timeline.HadUsableIndicator(t.Switch, c.moment) && x.timeline.IsCompleteBeyond(t.Switch, c.moment) &&
-		!x.mayHaveRestartedSince(t, c)
+		!x.mayHaveRestartedSince(t, c) && !x.hasMissedTrip(t, c)
+}
+
+// hasMissedTrip reports that the indicator of t flagged nothing for a trip at c that only its closed switch supplied.
+func (x Examiner) hasMissedTrip(t timeline.Terminal, c current) bool {
+	l := x.timeline
+	if position.GetAt(l, t.Switch, c.moment) != position.Closed || len(x.listSimultaneousCurrents(t.Switch, c.moment)) > 0 {
+		return false
+	}
+	beyond, hasSource := l.WalkUntilSource(t.GetFarSegment(), func(other timeline.Terminal) bool {
+		return other.Switch != t.Switch && x.mayHaveBeenClosed(other.Switch, c.moment)
+	})
+	isMissed := func(other timeline.Terminal) bool {
+		for index := 1; index < len(other.Events); index++ {
+			if other.IsTrip(index) {
+				if at := l.DateEvent(other.Switch, index); !l.AreApart(at, c.moment, 0) && x.hasFlaggedNothing(t.Switch, at) {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	return !hasSource &&
+		slices.ContainsFunc(beyond, func(s *timeline.Segment) bool { return slices.ContainsFunc(s.Terminals, isMissed) })
 }
 
 // mayHaveRestartedSince reports that the record of t is that of a new cabinet, which may have started after c and holds

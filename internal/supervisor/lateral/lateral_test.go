@@ -149,3 +149,12 @@ func TestUndirectedFlagComesFromTheSideWhoseIndicatorsFlagged(t *testing.T) {
 		t.Errorf("the incidents are %q, expected only that of b-l", actual)
 	}
 }
+
+func TestTripBeyondAnIndicatorThatMissedItBlowsNoFuse(t *testing.T) {
+	s := timelinetest.New(t, 1, "s-a:breaker", "a-b", "b-c:recloser", "a-k:fuse")
+	s.Trip("c")
+	s.GetRecord("a-b").Events[1].Passage = switchio.NoPassage
+	if actual := describeIncidents(s); actual != "" {
+		t.Errorf("the incidents are %q, expected none", actual)
+	}
+}
