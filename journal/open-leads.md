@@ -50,7 +50,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - A DNP3 switch that jammed in mid-travel once gave an `applied` plan. In two restorations on real processes with such a jam, the plan stayed `running`.
 - At `12167bee`, with `--ordinary --practices --devices dnp3`, a blown fuse is not listed in seed 57000284. Seed 57000099 raises a verdict with no observation, 57000511 underestimates a cold load, and in 57000061 the plant refutes a `merged_flag` history. None is traced.
 - Near `31fcfeef`, with `--ordinary --practices --devices dnp3`, a correction in seed 20033 withdraws a true interruption of 15 s. It is not traced.
-- With `--ordinary --practices --with fuses,tags,reclosing`, seed 610000413 ends 5% above a feeder's rating with no alarm. The controller of its breaker, the only meter there, is down.
 - Near `2b9789f7`, the full `ice-days` of seed 1 files one incident of `f32`, at 14,305 s, as two. In its short form, a lateral incident once omitted the fuse that had blown, and seed 2 omits one repaired trunk fault from the report.
 - Near `4c1726a6`, these seeds of `--ordinary --practices` give a wrong answer, and are not traced: 82000409 and 82001086 (a lost source's bus has supply), 82001559 (a dead segment is called live under a tag), 82001046, 82001755, 82001985 and 82002548 (the report misdates an outage), 82002254 (two incidents for one) and 82002839 (an effect).
 - In dense storm 27 of the history's tests, the report's incidents differ from the plant's. The other 39 of the first 40 are exact.

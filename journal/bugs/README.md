@@ -874,6 +874,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [unread-forwarded-answers-block-operators](unread-forwarded-answers-block-operators.md) | One viewer's unread answers blocked every forwarded answer at a follower |
 | [unrelated-radio-return-clears-unproved-fault](unrelated-radio-return-clears-unproved-fault.md) | A tie mark erased a pending verdict behind a silent breaker |
 | [unrelated-trip-explains-open-by-hand](unrelated-trip-explains-open-by-hand.md) | An unrelated trip explained an outage that a person had begun |
+| [unreported-reclose-hides-overload](unreported-reclose-hides-overload.md) | A breaker that reclosed in silence raised no overload |
 | [unreported-source-loss-adds-cold-load](unreported-source-loss-adds-cold-load.md) | An unrecorded outage added cold load that no close had reserved |
 | [unresolved-gateway-name-stops-replicas](unresolved-gateway-name-stops-replicas.md) | One gateway name that did not resolve kept every replica from starting |
 | [unresolved-name-stops-gateway](unresolved-name-stops-gateway.md) | One replica name that did not resolve kept a gateway from starting |

@@ -16,6 +16,11 @@ import (
 func (r *Reviewer) reviewLoad(feeder grid.FeederIndex) {
 	r.Counters["feeder_reviewed"]++
 	switch live := r.findLiveFeeder(feeder); {
+	case len(live.Segments) == 0 && r.hasUnreportedReclose(feeder):
+		r.measurements[feeder].hasScale, r.measurements[feeder].hasDemand, r.system.isDue = false, false, true
+		view := r.newPresentView(r.Now)
+		r.logOverload(feeder, r.Limits.Check(view.WorstCase, feeder, view.PeakScale), true)
+		r.DueFeeders.Schedule(feeder, r.Now+term.TransferInterval)
 	case len(live.Segments) == 0 || r.Draft.IsSourceLost(r.Model.Feeders[feeder].Source) && r.isDead(live):
 		r.measurements[feeder].hasScale, r.measurements[feeder].hasDemand, r.system.isDue = false, false, true
 		r.logOverload(feeder, nil, false)
@@ -28,6 +33,15 @@ func (r *Reviewer) reviewLoad(feeder grid.FeederIndex) {
 	case r.measureLoad(live):
 		r.checkLimits(live)
 	}
+}
+
+// hasUnreportedReclose reports that the breaker of feeder fell silent in a dead time, and that its first segment is
+// live with no other recorded supply. The breaker stays in doubt, so only the forecast can be checked.
+func (r *Reviewer) hasUnreportedReclose(feeder grid.FeederIndex) bool {
+	breaker := r.Model.Feeders[feeder].Breaker
+	head := r.Model.Switches[breaker].Across(r.Model.Sources[r.Model.Feeders[feeder].Source].Segment)
+	return r.Draft.MayReclose(breaker) && r.Contacts.IsSilent(breaker) && !r.Draft.IsDead(head) &&
+		r.Model.Segments[head].Source == grid.None && r.Walker.FindSupplyPath(r.Draft.IsClosed, head) == nil
 }
 
 // isDead reports that no segment of live has supply. Its return changes the currents, which starts a review.
