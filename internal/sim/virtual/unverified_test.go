@@ -1,15 +1,27 @@
 package virtual
 
 import (
+	"slices"
 	"testing"
 
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
-// The tie takes 15 s to close, so it is still unverified when the second leader is elected.
+// The ties take 15 s to close, so they are still unverified when the second leader is elected. The tag blocks s1, and
+// cb beyond the first tie. Only the doubt about the ties could add c-cb.
 func TestSecondLeaderAfterAnUnprovedElectionBlocksNoFurtherRecloser(t *testing.T) {
-	model, played := buildChain(t), scenario.Default()
+	network, played := buildChain(t).Network(), scenario.Default()
+	network.Sources = append(network.Sources, grid.SourceRecord{ID: "third", Bus: "c0", KV: 12})
+	network.Feeders = append(network.Feeders, grid.FeederRecord{ID: "c", Breaker: "c-cb"})
+	network.Buses = append(network.Buses, grid.BusRecord{ID: "c0"}, grid.BusRecord{ID: "c1"})
+	network.Switches = append(network.Switches, grid.SwitchRecord{ID: "c-cb", Kind: "breaker", From: "c0", To: "c1"},
+		grid.SwitchRecord{ID: "bc", From: "b1", To: "c1", NormallyOpen: true})
+	model, err := network.Build()
+	if err != nil {
+		t.Fatal(err)
+	}
 	for _, feeder := range model.Feeders {
 		model.Switches[feeder.Breaker].RecloseS, model.Switches[feeder.Breaker].ResetS = []float64{2}, 30
 	}
@@ -29,7 +41,8 @@ func TestSecondLeaderAfterAnUnprovedElectionBlocksNoFurtherRecloser(t *testing.T
 			changed = append(changed, record.Switch)
 		}
 	}
-	if count := result.Counters["replica.unproved_election"]; count != 1 || len(changed) != 1 || changed[0] != "s1" {
-		t.Errorf("the blocks of %v changed, with %d unproved elections; expected only s1, with 1", changed, count)
+	slices.Sort(changed)
+	if count := result.Counters["replica.unproved_election"]; count != 1 || !slices.Equal(changed, []string{"cb", "s1"}) {
+		t.Errorf("the blocks of %v changed, with %d unproved elections; expected only cb and s1, with 1", changed, count)
 	}
 }
