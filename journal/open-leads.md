@@ -15,7 +15,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 | `ec42ee67` | A plan shows as applied late. The first seed has a disk that takes 3.6 s to sync. | 31031203, 31031712, 31032329, and with `--devices dnp3` 31130515 |
 | `ec42ee67` | The replay refutes a counterexample of the audit. In the first seed, a grant's open follows a failed shot by 0.17 s. | 31030032, 31030087, and with `--devices dnp3` 31131078 |
 
-- At `e2f1adbd`, a close overloads an element in the seeds 42001961, 42003741, 42004358 and 46000986 of `--ordinary --practices`. None is traced.
 - On real processes, `GetFeeder` showed a blown fuse's lateral as live for over 5 s around a failure ([last check](last-check.md)).
 - All three runs of `soak --ordinary` in that check stranded load, and in one, two blocks of reclosing outlasted their tags by 25 and 27 s. The soak's check of approvals ignores that a return to normal replaces one.
 - At `10bd9a5b`, `soak --ordinary --feeders 30 --duration 4m` strands nothing with the seeds 614001 and 614002. Each still ends one to three blocks of reclosing late, just after a replica's disk was rolled back or damaged. That is not traced.
@@ -30,7 +29,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
   750002783 is `new-cabinet-misses-start-of-outage`. In 750002888, an indicator that is marked bad between three faults leaves a doubtful segment that no line test reaches.
 - At `389e8d54`, `closed-mark-locates-neighbours-fault` passes 200 seeds under both conditions. No fix is known for the [widening of a failed test](needless-planning.md) that its seed 7 showed.
 - After a crew's lockout in a dead time, a tie still closed in 2 of 4 real runs of 12 feeders. The one traced close came 1.6 s after the lockout, which is within the command lifetime.
-- At `7d5d3ccf`, in seed 41400472 of `--ordinary --practices`, a crew closes a switch while the dead close of a retest travels, and that close completes onto the fault.
 - At `7d5d3ccf`, the [DNP3 storm](dnp3-adapter.md#storms) of seed 13 never plans a clear segment that has a supply at two switches.
 - One real storm of 60 faults on 100 ordinary feeders, with a leader kill and a load average near 50, broke only promise 6, and stranded 3,606 kW.
 - `bench protective-line-tests --mode simulate --seed 1` never restored `f799-b20`, a suspect between two hidden faults that no search retested. Two of 20 simulated `no-line-tests` storms left segments dead too, which
@@ -73,7 +71,7 @@ These seeds of `--ordinary --practices` were traced near `a0c9903a`, and are not
 | seeds | what |
 | --- | --- |
 | 5812078, a default seed | The audit reports an operator's probe as a test against a located fault. A crew opens a manual switch of that zone while the probe travels, which is probably why. |
-| 5801219 | The audit takes a reclose from the backfed bus of a lost source as a dead close. |
+| 5801219, and at `58f7b921` 84000014 and 84000228 with `--with reclosing,crews,long-dead-times,source-losses` | The audit takes a reclose from the backfed bus of a lost source as a dead close. |
 
 At `ec8eac45`, `hurricane` seed 530006 leaves a segment with no sensor [`unproved` between cleared neighbours](storm-tail.md#a-second-look-at-the-missed-time-limits). Neither 12 replays near `a92f2576` nor 1,800 lockouts of a small feeder at each commit repeated it.
 
@@ -130,3 +128,5 @@ These failures are stated limits, or errors of a check. The seeds need `--ordina
 | With failovers, a repair report for three segments left two `faulted`. | Gone with the stored findings. A report that cannot be dated still names the segments that it leaves, which is a stated limit. None of 600 seeds with repairs, zone reports, and failures of replicas and radios stranded load behind a repaired segment. | |
 | After `admin restore`, `repairs` and the alarms lacked a fault that a line test had located. | Explained. In 90 variants, a backup that held the test always kept the fault. With an older backup, it was lost only if the testing switch was silent or had lost its events. The guarantees now state that. The tester's own run was not kept. | `TestRestoreKeepsAFaultThatALineTestLocated` |
 | Seeds 31002243, 31002915 and, with `--devices dnp3`, 31100594 at `38e36748` | Gone. Their shrunk cases pass under their own seeds and three others. | |
+| A close overloaded an element in the seeds 42001961, 42003741, 42004358 and 46000986 at `e2f1adbd`. | Gone. Each shrinks to an open mark that precedes its move, whose load now counts. Each case failed with 10 of 10 seeds then, and with none at `19bd73b9`. | `TestLoadBehindAnUnprovedOpenMarkCounts` |
+| In seed 41400472 at `7d5d3ccf`, a crew's close overtook the dead close of a retest. | Its shrunk case failed with 5 of 10 seeds then, and with none at `19bd73b9`. No fix is known, so the race may remain: no interlock stops a dead close. | |

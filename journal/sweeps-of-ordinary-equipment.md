@@ -25,6 +25,23 @@ Each sweep drew new seeds with `fuzz --ordinary --practices`. Most failures are 
 | `d5d803f5` | native, `--with crews,orders,live-line-tags` | 52100001 | 12 of 600 | none |
 | just before `bab82f55` | the same | 52100001 | 10 of 600 | none |
 | `bab82f55` | native | 54000001 | 3 of 300 | none, and 1 wrong estimate |
+| `4c1726a6` | native, `--with crews,orders,live-line-tags` | 81000001 | 95 of 2,500 | 1 forbidden move, 1 close onto a fault, 1 open by a grant that ended live |
+| `24ebe467` | the same | 81002501 | 114 of 3,500 | 4 forbidden moves, 1 overload, 1 open of a `start` switch in a first dead time |
+| `e2da4b68` | the same | 81006001 | 84 of 3,000 | none |
+
+No seed of the last three sweeps energized or tested a tag. Their unsafe moves were shrunk and traced:
+
+| seed | cause | outcome |
+| --- | --- | --- |
+| 81001704 | [An open by hand began the record of a new cabinet.](bugs/hand-open-begins-record.md) | Fixed |
+| 81003609 | [A brief voltage explained a lockout by hand.](bugs/lockout-by-hand-is-not-held.md) | Fixed |
+| 81004627 | [A tie in doubt hid what an operator cut off.](bugs/tie-in-doubt-hides-operator-open.md) | Fixed |
+| 81005571 | [An early open mark hid an order.](bugs/open-mark-hides-order.md) | Fixed |
+| 81002802 | [An unmarked open followed a trip by 90 ms.](bugs/open-just-after-trip-is-not-held.md) | Open |
+| 81000277 | Three faults began within 65 ms, in a loop that a crew had closed with no mark. | Like `located-fault-tested-after-unmarked-close` |
+| 81002173 | A crew closed a tie while a grant opened a switch with no leader. | Like `hand-close-ends-grant-open-live` |
+| 81004168 | After a fuse was pulled with no mark, a close left a feeder 0.07% above its load in the normal state, which already broke the rating. | Passes with the mark |
+| 81004204 | A grant opened a `start` switch in the first dead time of a recloser whose own supply had locked out, so that no shot could follow. | Not fixed, and has no case |
 
 The share of failed seeds did not fall. Several fixes leave load dead that was restored unsafely before.
 

@@ -526,6 +526,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [open-in-brief-outage-is-backfed](open-in-brief-outage-is-backfed.md) | Automation backfed what a person had cut off in a dead time or a loss of the source |
 | [open-in-dead-time-clears-fault](open-in-dead-time-clears-fault.md) | An open by hand in a dead time cleared the fault behind it |
 | [open-in-first-dead-time-under-overload](open-in-first-dead-time-under-overload.md) | An overloaded leader opened a `start` switch in its breaker's first dead time |
+| [open-just-after-trip-is-not-held](open-just-after-trip-is-not-held.md) | An unmarked open just after a trip is not held |
 | [open-mark-after-tie-mark-hides-fault](open-mark-after-tie-mark-hides-fault.md) | An open mark after a tie mark hides a fault behind a silent indicator |
 | [open-mark-after-unseen-return](open-mark-after-unseen-return.md) | An open mark cleared a segment that a source's unseen return may have energized |
 | [open-mark-behind-unreported-close](open-mark-behind-unreported-close.md) | A fault after an unreported close counts as clear behind an open mark |
