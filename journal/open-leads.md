@@ -17,7 +17,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 
 - On real processes, `GetFeeder` showed a blown fuse's lateral as live for over 5 s around a failure ([last check](last-check.md)).
 - All three runs of `soak --ordinary` in that check stranded load, and in one, two blocks of reclosing outlasted their tags by 25 and 27 s. The soak's check of approvals ignores that a return to normal replaces one.
-- At `10bd9a5b`, `soak --ordinary --feeders 30 --duration 4m` strands nothing with the seeds 614001 and 614002. Each still ends one to three blocks of reclosing late, just after a replica's disk was rolled back or damaged. That is not traced.
 - At `a1110f01`, 177 of the 200,000 default seeds from 61000001 failed, and 152 of those restored late or stranded load. The five unsafe ones have cases, and fail at `4c09f4e0` too. These have none, and are not traced:
 
   | failure | seeds |
