@@ -864,6 +864,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [unlogged-status-vouches-for-supply](unlogged-status-vouches-for-supply.md) | After a restore, dead segments were missing from the outages, and live ones were listed as dead |
 | [unmarked-close-clears-fault](unmarked-close-clears-fault.md) | A fault during an unmarked close counted as clear |
 | [unmarked-close-hides-unsensed-fault](unmarked-close-hides-unsensed-fault.md) | A fault behind an unmarked close is placed on the supply side (partly open) |
+| [unmarked-open-hides-trip-of-manual-recloser](unmarked-open-hides-trip-of-manual-recloser.md) | An unmarked open cleared the fault behind a tripped recloser with no controller (partly open) |
 | [unmarked-open-proves-another-switch-open](unmarked-open-proves-another-switch-open.md) | An open that awaited its mark made another switch count as open |
 | [unmarked-open-proves-fuse-open](unmarked-open-proves-fuse-open.md) | An unmarked open was taken for a blown fuse |
 | [unmarked-open-upstream-of-trip](unmarked-open-upstream-of-trip.md) | A recloser's trip hid an unmarked open on its supply side |

@@ -13,6 +13,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/supervisor/timeline"
 	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/zone"
 )
@@ -364,8 +365,15 @@ func (o *Observer) recordProvedSegment(segment grid.SegmentIndex) {
 }
 
 // listClearedWith returns segment, which its controllers clear, and the unmeasured segments that share its verdict
-// through manual switches that nobody has marked.
+// through manual switches that nobody has marked. None does after a loss with no sag, since one of those switches may
+// have been opened before the fault.
 func (o *Observer) listClearedWith(e *estimate.Estimate, segment grid.SegmentIndex) []grid.SegmentIndex {
+	if s := e.Timeline.GetSegment(segment); !slices.ContainsFunc(s.Terminals, func(t timeline.Terminal) bool {
+		loss, _ := e.Timeline.ReadLoss(t, s.Phase)
+		return loss.HasSag
+	}) {
+		return []grid.SegmentIndex{segment}
+	}
 	return o.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		device := &o.Model.Switches[sw]
 		return !device.Remote && !zone.IsFuse(device) && o.Draft.IsClosed(sw) && o.Draft.Switch(sw).Inferred == nil &&
