@@ -9,6 +9,10 @@
 **Regression.** My first version suspended that hold after every open. A reviewer (a model) showed that a slow sensor's live reading then ended it, which released the switch, and automation closed it: 31 of 300 runs with `sense_ms` 1,500, and none now (`slow-sensor-ends-hold-of-operator-open`).
 Only a reading from a sensing time after the start of any hold now proves a supply, also if it ends an outage. No test shows that rule by itself.
 
+The reviewer's sweep of 3,000 opens around a temporary fault or a dip, with `sense_ms` of 250 to 1,500, then had seven unsafe runs. Two fail on `4c1726a6` too. A hold from the request was suspended by the reclose, and ended on readings from before the open, which released the switch.
+No supply is now proved beside an operator's open until that switch's own record reaches a sensing time beyond it. All seven pass, and seeds 1,501 to 4,500 have no unsafe run (`reclose-before-operator-open-releases-switch`, `source-return-before-operator-open-releases-switch`).
+If that switch falls silent just after its open, the hold lasts until it reports or is released.
+
 The sweep has one fault on a reclosing feeder, and an operator's open at a random time in its sequence. A sixth of the runs use DNP3.
 
 | build | radio | runs with a forbidden move |

@@ -351,10 +351,22 @@ func isSupplyProved(t *termView, e *estimate.Estimate, segment grid.SegmentIndex
 			)
 	}
 	heldAt := t.ToLocalTime(t.Draft.Segment(segment).HeldMs)
-	return e.IsMeasuredLive(segment) &&
+	isOpenUnsensed := func(sw grid.SwitchIndex) bool { return t.Draft.Switch(sw).HeldUnderLoad && mayPredateOpen(e, sw) }
+	return e.IsMeasuredLive(segment) && !slices.ContainsFunc(t.Model.Segments[segment].Switches, isOpenUnsensed) &&
 		slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 			return t.IsLogged(sw) && t.Links.Link(sw).SampledAfter > heldAt+t.Settings.SenseTime
 		})
+}
+
+// mayPredateOpen reports that the record of sw ends within a sensing time of its latest open, so that its voltages may
+// be those from before that open.
+func mayPredateOpen(e *estimate.Estimate, sw grid.SwitchIndex) bool {
+	record := e.Timeline.GetSwitch(sw)
+	opened := len(record.Events)
+	for opened > 0 && !record.Events[opened-1].Closed {
+		opened--
+	}
+	return opened > 0 && opened < len(record.Events) && record.CompleteUntil <= record.Events[opened].Time+e.Timeline.Window
 }
 
 // endSuspendedHold follows the return of supply to a held segment, which only a person can cause. A switch that an operator
