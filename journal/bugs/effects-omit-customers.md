@@ -9,3 +9,5 @@ Found by a tester (a model). A release counted 95 customers where 476 were energ
 The completion of an order and a tag's `--open-fuse` counted no customers at all. Each now names the load that its positions leave with no source (`TestCompletionAndAttestationCountTheLoadThatTheyCutOff`).
 
 **Test.** `TestHoldReleaseCountsTheLaterals`, `TestOpenMarkCountsTheLoadThatItsOpenHasDropped`.
+
+**Cost.** The fixes here change answers, and no switching. Their cost in time was not measured apart.

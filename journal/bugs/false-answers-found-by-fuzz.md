@@ -44,3 +44,5 @@ A correction reaches only the laterals whose last logged outage is that of their
 A fix needs withdrawals that name their outage, which changes the stored events. It was not built. `TestLateRecordCorrectsAMarkedLateral` is expected to fail.
 
 The third wrong answer of that run, "Fault in f3-b10", is the check's error: that zone's indicator had flagged falsely since the start, and the exemption lasts ten minutes.
+
+**Cost.** The fixes here change answers, and no switching. Their cost in time was not measured apart.

@@ -40,3 +40,5 @@ during a pickup or a transfer. `TestIncidentsOfDenseStormsAreExact` holds five o
 
 A change of the radio's timing made seed 23 of that test fail. One segment's switches reported only after its repair, and dated its outage 7 s earlier. It kept the incident of the later trip, which it had been assumed to share.
 Such a correction now takes the incident of the feeder's outages with the same start, and keeps the fault of the outage that it covers. Of the seeds 1 to 40, only 27 still fails, as it did before.
+
+**Cost.** The fixes here change answers, and no switching. Their cost in time was not measured apart.

@@ -7,3 +7,5 @@ Found by a tester (a model), after an earlier one had seen it once. A crew opene
 **Fix.** It is also given where the mark is the only obstacle. No switching changes.
 
 **Test.** `TestPatrolledSegmentWithOnlyAManualTieNamesTheOpenMark`.
+
+**Cost.** The fixes here change answers, and no switching. Their cost in time was not measured apart.
