@@ -141,3 +141,30 @@ and a [corrected plant](bugs/simulated-collapse-ends-at-tie.md) three. Those run
 | 516 from 57000001 | `12167bee` | 65 | at most 4 | 0 | 6 |
 
 In 31 of those 137 the first failure is a late isolation. Six of the 12 wrong estimates omit a blown fuse, two clear a fault behind a fuse that blew with a trip, and two [ended a hold](bugs/close-just-after-trip-ends-hold.md), which is fixed.
+
+## A third sweep
+
+At `4c1726a6`, 109 of the 700 seeds from 83000001 fail with `--ordinary --practices --devices dnp3`. With the fixes of [a hidden shot](bugs/hidden-shot-clears-segment-behind-manual-switch.md) and of [a trip on a bolted fault](bugs/trip-on-bolted-fault-ends-adapter-history.md), 107 do, all of them among those 109.
+A seed costs about 2 CPU seconds, so no larger sweep was run. The seeds below omit their prefix 83000.
+
+| first failure | count | what was found |
+| --- | --- | --- |
+| A close onto a shown fault | 1 | 470 is `latched-flag-hides-trip-beside-fuse`, with a recloser that has no controller in place of the fuse. |
+| An open in a first dead time | 2 | In 257 and 576, a crew had opened a switch between the recloser and the opening switch, so no shot could pass. The audit's rule ignores that, and was left as it is. 576 fails with native switches too. |
+| A shown fault is cleared | 2 | 033 is the hidden shot. In 490 a fuse blows with the trip above it, with native switches too. |
+| A blown fuse is not listed | 6 | In 217, 258, 308, 487 and 656, a second fault passes the same latched flag within `sense_ms`. 389 has two hidden faults on one feeder, and is probably the same. |
+| A verdict rises with no report | 1 | 556 is a lateral incident that opens late. It is not traced. |
+| Isolation is late | 19 | Not examined. |
+| Load is stranded or late | 69 | 19 were read. Most have two trips, a loop that a crew closed, or a switch with no indicator, and no cause has more than a few. |
+| Other | 9 | Not traced: the wrong answers 287, 395, 590, 628 and 632, the silent overload 136, the unknown states of 326, and the counterexamples 241 and 362. |
+
+Since those causes are scattered, a sweep of `--single-fault` was more useful: [one cause](bugs/trip-on-bolted-fault-ends-adapter-history.md) had most of its failures.
+
+**A dip of the source around a fault** was played in 96 variants: three kinds of device, a fault on the trunk or behind a fuse, eight offsets from -0.4 to 1.4 s, and dips of 0.1 and 0.5 s. Eleven fail.
+One, with a dip 50 ms after the fault, strands load, much as `dip-just-before-trip-faults-first-segment` does. In ten, the dip begins in the band of `trip-near-sense-time-strands-load` after a flag, so adapters end their histories.
+The report then omits the dip, and in three a blown fuse is taken for one further up (`dip-near-sense-time-unlists-blown-fuse`, expected to fail). The reported loss of half of the feeders was again not reproduced.
+
+**Real storms.** Three of the seeds 561 to 566 [stranded load](../docs/performance.md#over-dnp3). The packed layout logs no adapter, so each was repeated with a build that logged every end of a history. All three passed then, and no history ended.
+In the two whose traces were read, the load was stranded at a lockout.
+
+`hand-open-racing-command-is-not-held` and `voltage-returns-during-grant-open` were read again, and no untried fix was found.

@@ -43,7 +43,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - At `42aafbcb`, `grid-return` at 25,000 feeders shows 797 plans as applied late, and `hurricane-full` 33. The last 1% of the breakers take 35 s ([measurements](full-size-runs.md)). None of that is traced.
 - At `9178d380`, seed 99100138 of `--ordinary --practices --with small-thresholds` clears a shown fault on a lateral until the trip's report, as `early-open-mark-of-fuse-clears-fault` does.
 - Seed 88200032 with `--with small-thresholds` never restores a segment after two faults and an order. Its case fails at `8cbb2449` too.
-- Over DNP3, a dip of the source within 1.5 s of a fault left healthy load dead on about half of 25 feeders. Only [one narrow cause](bugs/early-flag-ends-adapter-history.md) was reproduced.
+- At `f7a68a1a`, the real [DNP3 storms](dnp3-adapter.md#a-third-sweep) of seeds 561, 563 and 564 each stranded load on one feeder, and passed when repeated. The same page lists the seeds of that sweep that are not traced.
 - A DNP3 switch that jammed in mid-travel once gave an `applied` plan. In two restorations on real processes with such a jam, the plan stayed `running`.
 - At `12167bee`, with `--ordinary --practices --devices dnp3`, a blown fuse is not listed in seed 57000284. Seed 57000099 raises a verdict with no observation, 57000511 underestimates a cold load, and in 57000061 the plant refutes a `merged_flag` history. None is traced.
 - Near `31fcfeef`, with `--ordinary --practices --devices dnp3`, a correction in seed 20033 withdraws a true interruption of 15 s. It is not traced.
