@@ -64,6 +64,9 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - At `bd396925`, with `--ordinary --practices --with fuses,tags,reclosing`, seed 610000111 lists a healthy segment as `faulted`, and 610000174 holds one needlessly.
 - At `4c1726a6`, with `--ordinary --practices`, seed 82004416 clears a shown fault behind a fuse whose two marks commit in reverse order, and 82003531 lists no blown fuse. A plan energizes what a person has opened in 82003596, 82003995 and 82006569.
   In the last, an operator opens the dead breaker of a lost source, so the audit may be wrong. None is traced further.
+- At `b9bcab86` and `4c1726a6`, two seeds of `--ordinary --practices` concern a confirmed tag. In 82008835, the tag lies behind a fuse that a crew pulls, closes and pulls again with no mark, and the breaker is never blocked and recloses.
+  In 82008839, a fault in a loop blows the trunk fuse before the tag, and the breaker's block ends with another tag. Neither is traced, nor are 82008928, where a lateral's hold ends, and 82009547, where the estimate excludes a grant's open.
+  Near `ccb14757`, a need of a line test ends with no new event in 82008593 and 82009524.
 
 These seeds of `--ordinary --practices` were traced near `a0c9903a`, and are not fixed:
 

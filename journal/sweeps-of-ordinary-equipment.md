@@ -25,6 +25,9 @@ Each sweep drew new seeds with `fuzz --ordinary --practices`. Most failures are 
 | `d5d803f5` | native, `--with crews,orders,live-line-tags` | 52100001 | 12 of 600 | none |
 | just before `bab82f55` | the same | 52100001 | 10 of 600 | none |
 | `bab82f55` | native | 54000001 | 3 of 300 | none, and 1 wrong estimate |
+| `4c1726a6` | native | 82000001 | 95 of 3,600 | 1 close and 1 line test onto a known fault, both since fixed, 1 forbidden move, and 5 wrong estimates |
+| `2ca64bb1` | native | 82003601 | 50 of 1,800 | 2 line tests against a located fault, of which one is since fixed and one a limit, 1 forbidden move, and 2 wrong estimates |
+| from `2b8cd5bb` to `ccb14757` | native | 82005401 | 128 of 4,200 | 2 that concern a tag, 1 forbidden move, and 7 wrong estimates |
 | `4c1726a6` | native, `--with crews,orders,live-line-tags` | 81000001 | 95 of 2,500 | 1 forbidden move, 1 close onto a fault, 1 open by a grant that ended live |
 | `24ebe467` | the same | 81002501 | 114 of 3,500 | 4 forbidden moves, 1 overload, 1 open of a `start` switch in a first dead time |
 | `e2da4b68` | the same | 81006001 | 84 of 3,000 | none |
