@@ -50,7 +50,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - Near `2b9789f7`, the full `ice-days` of seed 1 files one incident of `f32`, at 14,305 s, as two. In its short form, a lateral incident once omitted the fuse that had blown, and seed 2 omits one repaired trunk fault from the report.
 - Near `4c1726a6`, these seeds of `--ordinary --practices` give a wrong answer, and are not traced: 82000409 and 82001086 (a lost source's bus has supply), 82001559 (a dead segment is called live under a tag), 82001046, 82001755, 82001985 and 82002548 (the report misdates an outage), 82002254 (two incidents for one) and 82002839 (an effect).
 - In dense storm 27 of the history's tests, the report's incidents differ from the plant's. The other 39 of the first 40 are exact.
-- `simulate` panics if a bus has a `kw` near the limit of 1e12, since the plant's cold load exceeds it.
 - Testers saw each of these once, and nobody has tried to repeat them: a trip during an empty battery that the history calls an open to isolate, a false outage at the completion of an order that opens before it closes, and alarms that omit customers for 3 to 6 s after an open at a lost source.
 - One real run's history showed a dead trunk segment as supplied for 27 s, and another logged one loss of a source as two.
 - When two sources return together, the one that reports first can take the utility's allowance for load of a low priority.

@@ -10,8 +10,8 @@ import (
 	"fenmark.example/fenmark/internal/util/input"
 )
 
-// maxMagnitude bounds every number in a network, so that sums stay finite.
-const maxMagnitude = 1e12
+// MaxMagnitude bounds every number in a network, so that sums stay finite.
+const MaxMagnitude = 1e12
 
 // maxTravelMS, one hour, bounds a switch's open_ms and close_ms.
 const maxTravelMS = 3.6e6
@@ -127,11 +127,11 @@ func (b *builder) checkRange(e element, field string, value, low, high float64) 
 }
 
 func (b *builder) checkSigned(e element, field string, value float64) float64 {
-	return b.checkRange(e, field, value, -maxMagnitude, maxMagnitude)
+	return b.checkRange(e, field, value, -MaxMagnitude, MaxMagnitude)
 }
 
 func (b *builder) checkNonNegative(e element, field string, value float64) float64 {
-	return b.checkRange(e, field, value, 0, maxMagnitude)
+	return b.checkRange(e, field, value, 0, MaxMagnitude)
 }
 
 func (b *builder) checkRating(e element, field string, value float64) float64 {

@@ -298,6 +298,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [hold-ends-without-release](hold-ends-without-release.md) | A report of no fault ended the hold of a pulled fuse |
 | [holds](holds.md) | Which segments a person's open holds when it races a trip or a close, and how the auditor checks that |
 | [http2-buffers-exhaust-memory](http2-buffers-exhaust-memory.md) | HTTP/2 buffers exhausted a replica's memory |
+| [huge-load-panics-simulate](huge-load-panics-simulate.md) | A `kw` of 1e12 panicked `simulate` |
 | [hung-controller-disk-blocks-isolation](hung-controller-disk-blocks-isolation.md) | A hung disk stopped a controller altogether |
 | [idempotency-key-ignores-reason](idempotency-key-ignores-reason.md) | A reused key with another reason returned the first crew's tag |
 | [import-drops-series-ratings](import-drops-series-ratings.md) | Import dropped the ratings of merged switches |

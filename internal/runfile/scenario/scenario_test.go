@@ -151,3 +151,14 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestParseRefusesALoadThatItScalesBeyondTheLimit(t *testing.T) {
+	for kw, isRefusalExpected := range map[float64]bool{grid.MaxMagnitude: true, grid.MaxMagnitude / 2: false} {
+		model := loadModel(t)
+		model.Buses[model.BusByID["b2"]].KW = kw
+		_, err := Parse("sample", []byte(sample), model)
+		if (err != nil) != isRefusalExpected || err != nil && !strings.Contains(err.Error(), `bus "b2" has kw 1e+12`) {
+			t.Errorf("kw %g gives the error %v, expected a refusal: %t", kw, err, isRefusalExpected)
+		}
+	}
+}

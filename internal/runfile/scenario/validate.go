@@ -83,6 +83,27 @@ func (s *Scenario) validate(model *grid.Model, problems *input.Error) {
 		v.prefix = fmt.Sprintf("events[%d] (%.40s): ", index, cmp.Or(s.Events[index].Type, "no type"))
 		v.checkEvent(&s.Events[index], s.Replicas)
 	}
+	if v.prefix = ""; model != nil && problems.Err() == nil {
+		v.checkScaledLoads(s)
+	}
+}
+
+// checkScaledLoads refuses a load that s scales beyond what the plant's load flow accepts.
+func (v validator) checkScaledLoads(s *Scenario) {
+	changeFactor := 1.0
+	for index := range s.Events {
+		if e := &s.Events[index]; e.Type == LoadChange {
+			changeFactor = max(changeFactor, e.Factor)
+		}
+	}
+	scale := s.Load.ColdLoad.Factor * s.Load.PeakScaleFrom(0) * changeFactor
+	for index := range v.model.Buses {
+		bus := &v.model.Buses[index]
+		if max(math.Abs(bus.KW), math.Abs(bus.KVAR))*scale > grid.MaxMagnitude {
+			v.reportProblem("bus %.80q has kw %g and kvar %g, which load.cold_load, load.profile and load_change "+
+				"scale by up to %g, expected at most %g after that", bus.ID, bus.KW, bus.KVAR, scale, grid.MaxMagnitude)
+		}
+	}
 }
 
 func (v validator) checkSites(s *Scenario) {
