@@ -130,7 +130,8 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	return response, err
 }
 
-func isRetryable(err error) bool {
+// IsRetryable reports that another attempt may not fail with err. The client retries no stream by itself.
+func IsRetryable(err error) bool {
 	switch connect.CodeOf(err) {
 	// A replica that shuts down cancels the calls in progress.
 	case connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeCanceled:

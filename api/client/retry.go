@@ -118,7 +118,7 @@ func (c *call) repeatAttempts(ctx context.Context) (response connect.AnyResponse
 			if rejecting[target] = true; 2*len(rejecting) > replicaCount {
 				return nil, true, err
 			}
-		} else if ctx.Err() == nil && !isRetryable(err) {
+		} else if ctx.Err() == nil && !IsRetryable(err) {
 			c.client.preferred.Store(int32(target))
 			return nil, true, err
 		}

@@ -22,13 +22,16 @@ type backupCommand struct {
 
 func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 	return c.useClient(ctx, func(timeout context.Context, api *client.Client) error {
-		// A linearizable read finds the leader, and a version that the backup must reach.
-		version, err := readLeaderVersion(timeout, api)
-		if err != nil {
-			return err
-		}
-		leaderIndex := api.LastReplica()
-		data, err := downloadBackup(timeout, api.Replica(leaderIndex))
+		var version uint64
+		var leaderIndex int
+		data, err := retryDownload(timeout, func() (_ []byte, err error) {
+			// A linearizable read finds the leader, and a version that the backup must reach.
+			if version, err = readLeaderVersion(timeout, api); err != nil {
+				return nil, err
+			}
+			leaderIndex = api.LastReplica()
+			return downloadBackup(timeout, api.Replica(leaderIndex))
+		})
 		if err != nil {
 			return err
 		}
@@ -53,6 +56,22 @@ func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 		_, err = fmt.Fprintf(console.Out, "wrote %s: version %d, %d bytes\n", c.Output, backup.Index, len(data))
 		return err
 	})
+}
+
+// retryDownload repeats download until it succeeds, fails with an error that a retry would not change, or ctx ends.
+func retryDownload(ctx context.Context, download func() ([]byte, error)) ([]byte, error) {
+	const retryDelay = 200 * time.Millisecond
+	for {
+		data, err := download()
+		if err == nil || !client.IsRetryable(err) {
+			return data, err
+		}
+		select {
+		case <-time.After(retryDelay):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
 }
 
 func downloadBackup(ctx context.Context, replica *client.Replica) (data []byte, err error) {

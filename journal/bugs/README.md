@@ -50,6 +50,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [backfed-suspect-stays-listed-dead](backfed-suspect-stays-listed-dead.md) | A supplied suspect with no sensor stayed listed as dead |
 | [backfeed-under-order-ends-source-loss](backfeed-under-order-ends-source-loss.md) | A backfeed under an order ended the loss of a source |
 | [backup-copies-incomplete-history](backup-copies-incomplete-history.md) | A backup replaced a complete history with an almost empty one |
+| [backup-does-not-repeat-download](backup-does-not-repeat-download.md) | `admin backup` did not repeat a failed download |
 | [backup-isolation](backup-isolation.md) | The causes of late isolation, and opens behind a boundary that may be stuck |
 | [backup-lockout-starts-grant-open](backup-lockout-starts-grant-open.md) | A grant opened a motor switch during a shot |
 | [backup-misses-opening-history](backup-misses-opening-history.md) | A backup just after a replica's start lacked that replica's history |
