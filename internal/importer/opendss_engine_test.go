@@ -2,6 +2,7 @@ package importer
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -74,6 +75,10 @@ func TestOpenDSSRefusesWhatItDoesNotApply(t *testing.T) {
 		{"CalcVoltageBases\nTransformer.step.leadlag=lead", `transformer.step: leadlag is "lead", which OpenDSS ignores`},
 		{"New Capacitor.c n3\nNew CapControl.k Line.far 1 c\nOpen Capacitor.c 1", "capcontrol.k: may close capacitor.c again"},
 		{"Edit Line.span geometry=pole\nEdit LineGeometry.pole cond=1 x=-9", "linegeometry.pole: x is set after line.span"},
+		{
+			"Line.span.geometry=pole\nNew WireData.wire rac=0.3 runits=mi gmrac=0.002 gmrunits=ft radius=0.36 " +
+				"radunits=in normamps=500", "is set after linegeometry.pole uses it",
+		},
 		{"New SwtControl.w Line.far action=open lock=yes", `swtcontrol.w: action is "open", which OpenDSS ignores`},
 		{"New SwtControl.w Line.far lock=yes state=open", `swtcontrol.w: state is "open", which OpenDSS ignores`},
 		{"New SwtControl.w Line.far action=open\nSet controlmode=off", `swtcontrol.w: action is "open", which OpenDSS`},
@@ -90,7 +95,9 @@ func TestOpenDSSNotesWhatMaySurprise(t *testing.T) {
 		{"New Load.town kw=5", "a duplicate `New` edits the element of that name, and adds none: load.town"},
 		{"New Load.x like=town bus1=n2\n~ kw=5", "edits the element that was copied, not the copy: load.town"},
 		{"New PVSystem.p bus1=n3 pf=0.9 kvarmaxabs=90", "runs at the higher: pvsystem.p"},
-		{"Vsource.source.mvasc1=900", "OpenDSS gives it a negative one: vsource.source"},
+		{"Vsource.source.mvasc1=900", "it counts as 0 for a change of load: vsource.source"},
+		{"Vsource.source.mvasc1=20000", "has no zero-sequence impedance: vsource.source"},
+		{"Load.town.model=4", "so currents, voltages and taps can differ from OpenDSS's: town"},
 		{"New Recloser.r Line.far normal=open", "as their normal position: recloser.r"},
 		{
 			`New RegControl.r transformer=regulator winding=2 reversible=yes
@@ -154,4 +161,29 @@ func TestOpenDSSModelsThatANetworkLacks(t *testing.T) {
 			return err
 		})
 	}
+}
+
+func TestOpenDSSSourceHasNoNegativeZeroSequenceImpedance(t *testing.T) {
+	result, err := importAfterBase(t, "Edit Vsource.source mvasc3=200 mvasc1=600")
+	if err != nil {
+		t.Fatal(err)
+	}
+	source := result.Network.Sources[0]
+	for name, row := range map[string][]float64{"r0": source.RMatrixOhm[0], "x0": source.XMatrixOhm[0]} {
+		if ohm := row[0] + row[1] + row[2]; math.Abs(ohm) > 1e-4 {
+			t.Errorf("%s is %g ohm, expected 0", name, ohm)
+		}
+	}
+}
+
+// A network has only loads of constant power. engineAmps is from DSS C-API 0.14.5.
+func TestOpenDSSLoadOfConstantImpedance(t *testing.T) {
+	const engineAmps = 105.35
+	_, detail := importScript(t, readText(t, engineDirectory+"base.dss")+"Load.town.model=2")
+	knownbug.ExpectFailure(t, "opendss-load-models-ignored", func() error {
+		if amps := *detail.Lines["head"][0]; math.Abs(amps/engineAmps-1) > 0.01 {
+			return fmt.Errorf("line head carries %.2f A, expected %.2f", amps, engineAmps)
+		}
+		return nil
+	})
 }

@@ -541,7 +541,10 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [open-of-unmarked-tie-before-election](open-of-unmarked-tie-before-election.md) | An open beside a close with no mark held nothing |
 | [open-with-empty-battery-is-not-held](open-with-empty-battery-is-not-held.md) | Automation closed a switch that a crew had opened while its battery was empty |
 | [opendss-line-ratings-and-voltage-limit](opendss-line-ratings-and-voltage-limit.md) | Line ratings and voltage limits of a script were ignored |
+| [opendss-load-models-ignored](opendss-load-models-ignored.md) | Open: EPRI J1 differs from OpenDSS, since its loads depend on the voltage |
+| [opendss-negative-zero-sequence](opendss-negative-zero-sequence.md) | A source with a high `mvasc1` differed from OpenDSS |
 | [opendss-order-of-solution](opendss-order-of-solution.md) | The OpenDSS import differed from the engine in the order of controls and edits |
+| [opendss-repeated-definition-refused](opendss-repeated-definition-refused.md) | A script that includes a library twice was refused |
 | [opendss-secondary-generation-hides-phase-load](opendss-secondary-generation-hides-phase-load.md) | One-phase generation on a secondary hid load from its phase |
 | [opendss-settings-ignored](opendss-settings-ignored.md) | The OpenDSS import ignored or misread settings |
 | [opendss-source-ratings](opendss-source-ratings.md) | Sources ignored the ratings that they share |

@@ -27,7 +27,7 @@ A tester (a model) then found three more. A `SwtControl` that was disabled after
 The third was a regression of the fix: a suppressed `action` was refused although an `Open` command had the same effect. Each has a case in those tests.
 
 Of 2,000 further scripts from seed 700001, 1,922 match, 68 are refused, the engine fails on 9, and one differs by 0.002 pu. Its `mvasc1` exceeds 1.5 times its `mvasc3`, so the engine's zero-sequence impedance is negative.
-The import uses 0, which gives the loaded phase the lower voltage, and now says so in a note. It is not refused, since any script that sets only a low `mvasc3` has it.
+It has [its own fix](opendss-negative-zero-sequence.md).
 
 ## Published feeders
 
@@ -36,7 +36,7 @@ The 101 scripts of `dss-extensions/electricdss-tst` that imported before these f
 | feeder | largest voltage error |
 | --- | --- |
 | IEEE 13, 37, 123, 8500 and European LV; EPRI K1, M1, ckt5 and ckt7; Civanlar | 0.0001 pu |
-| EPRI J1 with PV | 0.0051 pu. Its own `Solve` sets the taps with voltage-dependent loads, which is the probable cause. It was not traced. |
+| EPRI J1 with PV | 0.0051 pu, since its own `Solve` [sets the taps with voltage-dependent loads](opendss-load-models-ignored.md). |
 | IEEE 34 and 9500 | Not compared: the engine did not converge at constant power. |
 | EPRI ckt24 | Refused by name, for its loops. |
 

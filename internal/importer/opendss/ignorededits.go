@@ -81,7 +81,7 @@ func findIgnoredLayoutEdit(values []value) (ignored *value) {
 // refuseLateEdit reports an edit of the shared object that follows v, its use, and that OpenDSS still applies.
 // It copies a code and a rating at their use, but reads a geometry only when it builds its matrix, and a curve always.
 func (v value) refuseLateEdit(object *dss.Object) {
-	if object.Class == "linecode" || object.Class == "xfmrcode" {
+	if object.Class == "linecode" || object.Class == "xfmrcode" || repeatsDefinition(object, v.Command) {
 		return
 	}
 	for _, p := range slices.Backward(object.Properties) {
@@ -95,4 +95,20 @@ func (v value) refuseLateEdit(object *dss.Object) {
 			edit.reportProblem("is set after %v uses it, which is not supported; set it before %v", v.object, v.Location)
 		}
 	}
+}
+
+// repeatsDefinition reports that the properties of object, up to command and after it, are whole copies of one
+// definition. A library file that is included twice has that effect.
+func repeatsDefinition(object *dss.Object, command int) bool {
+	properties := object.Properties
+	period := slices.IndexFunc(properties, func(p dss.Property) bool { return p.Command > command })
+	if period <= 0 {
+		return false
+	}
+	for remainder := len(properties); remainder > 0; { // The period divides both counts.
+		period, remainder = remainder, period%remainder
+	}
+	return slices.EqualFunc(properties[period:], properties[:len(properties)-period], func(a, b dss.Property) bool {
+		return a.Name == b.Name && strings.EqualFold(a.Value, b.Value)
+	})
 }

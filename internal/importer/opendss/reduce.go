@@ -72,6 +72,7 @@ func (e *emitter) emitSources() {
 
 // computeSourceImpedance returns the impedance of the network above a source's bus. An ungrounded
 // source carries no zero-sequence current, so that sequence gets the impedance of the others.
+// A negative zero-sequence impedance becomes 0, so that the source is passive.
 func computeSourceImpedance(b *bus, upstream sparse.Factorization) (impedance phase.Matrix) {
 	const ungroundedRatio = 100
 	var positive, zero complex128
@@ -88,6 +89,13 @@ func computeSourceImpedance(b *bus, upstream sparse.Factorization) (impedance ph
 	}
 	if cmplx.Abs(zero) > ungroundedRatio*cmplx.Abs(positive) {
 		return phase.NewDiagonal(phase.All, complex(max(0, real(positive)), max(0, imag(positive))))
+	}
+	if real(zero) < 0 {
+		for p := range phase.Count {
+			for q := range phase.Count {
+				impedance[p][q] -= complex(real(zero), min(0, imag(zero))) / phase.Count
+			}
+		}
 	}
 	return impedance
 }

@@ -98,7 +98,8 @@ func computePowerFactor(kw, kvar float64) float64 {
 // noteVoltageDependence notes a `model` or a `balanced` that makes the power of an element depend on its voltage.
 func (c *circuit) noteVoltageDependence(object *dss.Object, model float64) {
 	if model != 1 || c.getFlag(object, "balanced", false) {
-		c.addNote("assumed: loads of any model draw their nominal power at every voltage", object.Name)
+		c.addNote("assumed: loads of any model draw their nominal power at every voltage, "+
+			"so currents, voltages and taps can differ from OpenDSS's", object.Name)
 	}
 }
 

@@ -87,9 +87,12 @@ func (c *circuit) readSource(object *dss.Object) {
 		}
 		z1, z0 = impedance.deriveForms(kv)
 	}
-	if impedance.form != "z" && impedance.mva1 > 1.5*impedance.mva3 {
-		c.addNote("assumed: a source whose mvasc1 exceeds 1.5 times its mvasc3 has no zero-sequence impedance; "+
-			"OpenDSS gives it a negative one", object.String())
+	if real(z0) < 0 {
+		c.addNote("warning: as in OpenDSS, a source whose mvasc1 exceeds 1.5 times its mvasc3 has a negative "+
+			"zero-sequence impedance; it counts as 0 for a change of load", object.String())
+	} else if z0 == 0 && impedance.form != "z" {
+		c.addNote("assumed: a source whose mvasc1 is too high for its mvasc3 has no zero-sequence impedance",
+			object.String())
 	}
 	b := &branch{Object: object, terminals: []terminal{c.parseTerminal(object, busText, 3, 3)}, sourceKV: kv}
 	b.admittance, b.injected = invertImpedance(newSequenceMatrix(3, z1, z0)), make([]complex128, 3)
@@ -103,10 +106,14 @@ func (c *circuit) readSource(object *dss.Object) {
 }
 
 // convertShortCircuitPowers returns the impedances with the given X/R ratios, |z1| = ohm3 and |2 z1 + z0| = ohm1.
+// z0 is negative if ohm1 < 2 ohm3, and 0 if there is no solution.
 func convertShortCircuitPowers(ohm3, ohm1, ratio1, ratio0 float64) (z1, z0 complex128) {
 	r1 := ohm3 / math.Hypot(1, ratio1)
 	a, b, c := 1+ratio0*ratio0, 4*r1*(1+ratio1*ratio0), 4*ohm3*ohm3-ohm1*ohm1
-	r0 := max(0, (math.Sqrt(max(0, b*b-4*a*c))-b)/(2*a))
+	var r0 float64
+	if discriminant := b*b - 4*a*c; discriminant >= 0 {
+		r0 = (math.Sqrt(discriminant) - b) / (2 * a)
+	}
 	return complex(r1, r1*ratio1), complex(r0, r0*ratio0)
 }
 
