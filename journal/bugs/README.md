@@ -610,6 +610,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [ready-while-controllers-silent](ready-while-controllers-silent.md) | The cluster was ready while most controllers were silent |
 | [reclose-cold-load-limits-pickups](reclose-cold-load-limits-pickups.md) | The search for a path and promise 3 disagreed about a reclose's cold load |
 | [reclose-from-overlooked-switch](reclose-from-overlooked-switch.md) | A switch that the leader had overlooked could still reclose |
+| [reclose-sensed-before-hand-open](reclose-sensed-before-hand-open.md) | An open by hand held nothing if the reclose was sensed first |
 | [recounts](recounts.md) | Why the count rule failed four times as many seeds as the old estimator, and its pooled p99 |
 | [recounts-again](recounts-again.md) | More wrong estimates, each with a cause of its own |
 | [recurring-faults-stall-leader](recurring-faults-stall-leader.md) | Recurring faults stalled every leader |

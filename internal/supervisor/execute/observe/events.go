@@ -125,7 +125,7 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 		o.Judge.NoteMove(sw, event.Closed, true)
 		o.logPosition(sw, event.Closed, o.attributeMove(sw, event.Closed, event.Cause))
 	}
-	if !event.Closed && event.Cause == switchio.CauseManual && (event.Live == [2]bool{} || o.beginsRecord(sw, event)) {
+	if !event.Closed && event.Cause == switchio.CauseManual && (event.Live != [2]bool{true, true} || o.beginsRecord(sw, event)) {
 		o.cutOffSwitches = append(o.cutOffSwitches, sw)
 	}
 	if !event.Closed && event.Cause == switchio.CauseProtection && o.Model.Switches[sw].HasReclosing() {

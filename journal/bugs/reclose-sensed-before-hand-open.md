@@ -1,0 +1,11 @@
+# An open by hand held nothing if the reclose was sensed first
+
+**Found by** a reviewer (a model), in about 2 of 1,000 simulated opens by hand with `sense_ms` of 1,000 or more. A crew opened a switch in a dead time, and a tie then supplied what it had cut off. That breaks promise 8. `4c1726a6` does the same.
+
+**Cause.** The switch sensed the voltage of the reclose before its own position. Only an open with no voltage on either side had its cut-off side held.
+
+**Fix.** So does an open with voltage on one side.
+
+**Cost.** None was seen. An open under load already held that side.
+
+**Test.** The case `reclose-sensed-before-hand-open`, whose seed 11193 fails without the fix.
