@@ -6,8 +6,7 @@ A tester (a model) found it on real processes.
 
 **Cause.** `isBackfed` followed only the recorded positions, so the voltage on the bus counted as the source's.
 
-**Fix.** It also follows each switch with no controller that an open order lets people move.
+**Attempt, undone.** In `4b15ae62` it also followed each switch with no controller that an open order lets people move. A tester (a model) showed that a dip of 1.5 s then left the source lost until the order ended, with none of its feeders restored. That is worse, so the bug is open.
+The voltages of a true return and of a backfeed are the same. Telling them apart needs the direction of the breaker's load, which no status has.
 
-**Cost.** While such a switch and the closed breaker could join the bus to another source, a true return is logged only after that step is marked, or the order ends.
-
-**Test.** `TestBackfeedUnderAnOrderIsNoReturnOfALostSource`.
+**Tests.** `TestBackfeedUnderAnOrderIsNoReturnOfALostSource` is expected to fail. `TestSourceReturnsFromADipUnderAnOrder` fails with the attempt.

@@ -101,16 +101,14 @@ func (o *Observer) listOutdatedClocks(source grid.SourceIndex) (clocks []*statep
 }
 
 // isBackfed reports that closed switches join the bus of source to another source, whose voltage proves no return.
-// A crew may have closed a switch with no controller under an order.
 func (o *Observer) isBackfed(source grid.SourceIndex) bool {
-	conducts := func(sw grid.SwitchIndex) bool { return o.Draft.IsClosed(sw) || o.Draft.IsUnsettled(sw) }
 	bus := o.Model.Sources[source].Segment
 	return slices.ContainsFunc(o.Model.Segments[bus].Switches, func(breaker grid.SwitchIndex) bool {
 		if other := o.Model.Segments[o.Model.Switches[breaker].Across(bus)].Source; other != grid.None {
-			return conducts(breaker) && !o.Draft.IsSourceLost(other)
+			return o.Draft.IsClosed(breaker) && !o.Draft.IsSourceLost(other)
 		}
-		return conducts(breaker) && slices.ContainsFunc(
-			o.Walker.WalkClosed(conducts, o.Model.Switches[breaker].Across(bus)).Breakers,
+		return o.Draft.IsClosed(breaker) && slices.ContainsFunc(
+			o.Walker.WalkClosed(o.Draft.IsClosed, o.Model.Switches[breaker].Across(bus)).Breakers,
 			func(other grid.SwitchIndex) bool { return !o.Draft.IsSourceLost(o.GetBreakerSource(other)) })
 	})
 }

@@ -1,12 +1,14 @@
 package request_test
 
 import (
+	"errors"
 	"testing"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/check/leadertest"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/util/knownbug"
 )
 
 // rateSourceB leaves source b room for one of c1 and a4, and makes ab the only tie of a4.
@@ -136,9 +138,25 @@ func TestBackfeedUnderAnOrderIsNoReturnOfALostSource(t *testing.T) {
 	order, source := f.OpenOrder("close ac", "open ac"), f.Model.SourceByID["c"]
 	f.MoveByHand("ac", scenario.PositionClosed)
 	f.AdvanceTime(leadertest.SettleTime)
-	leadertest.ExpectEqual(t, "whether source c is lost", f.GetTerm().Draft.IsSourceLost(source), true)
+	knownbug.ExpectFailure(t, "backfeed-under-order-ends-source-loss", func() error {
+		if !f.GetTerm().Draft.IsSourceLost(source) {
+			return errors.New("source c counts as returned, although only the tie supplies its bus")
+		}
+		return nil
+	})
 	f.MoveByHand("ac", scenario.PositionOpen)
 	restoreSource()
 	f.CompleteOrder(order)
+	f.AdvanceTime(leadertest.SettleTime)
+	leadertest.ExpectEqual(t, "whether source c is lost after its return", f.GetTerm().Draft.IsSourceLost(source), false)
+}
+
+func TestSourceReturnsFromADipUnderAnOrder(t *testing.T) {
+	f := leadertest.StartFixture(t, leadertest.RemoveController("ac"))
+	f.OpenOrder("close ac", "open ac")
+	restoreSource, source := f.BeginEvent(scenario.Event{Type: scenario.SourceLoss, Sources: []string{"c"}}), f.Model.SourceByID["c"]
+	f.WaitUntil(func() bool { return f.GetTerm().Draft.IsSourceLost(source) })
+	restoreSource()
+	f.AdvanceTime(leadertest.SettleTime)
 	leadertest.ExpectEqual(t, "whether source c is lost after its return", f.GetTerm().Draft.IsSourceLost(source), false)
 }
