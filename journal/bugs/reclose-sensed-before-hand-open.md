@@ -4,8 +4,8 @@
 
 **Cause.** The switch sensed the voltage of the reclose before its own position. Only an open with no voltage on either side had its cut-off side held.
 
-**Fix.** So does an open with voltage on one side.
+**Fix.** So does one that had none within a sensing time before. Counting every open with one dead side held healthy load in two regression cases, and was dropped.
 
-**Cost.** None was seen. An open under load already held that side.
+**Cost.** None was seen.
 
 **Test.** The case `reclose-sensed-before-hand-open`, whose seed 11193 fails without the fix.

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -125,7 +126,7 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 		o.Judge.NoteMove(sw, event.Closed, true)
 		o.logPosition(sw, event.Closed, o.attributeMove(sw, event.Closed, event.Cause))
 	}
-	if !event.Closed && event.Cause == switchio.CauseManual && (event.Live != [2]bool{true, true} || o.beginsRecord(sw, event)) {
+	if !event.Closed && event.Cause == switchio.CauseManual && (o.mayHaveBeenDead(sw, event) || o.beginsRecord(sw, event)) {
 		o.cutOffSwitches = append(o.cutOffSwitches, sw)
 	}
 	if !event.Closed && event.Cause == switchio.CauseProtection && o.Model.Switches[sw].HasReclosing() {
@@ -141,6 +142,19 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 	if !event.Closed && !isCommanded && o.UnprovedElection && o.Links.Link(sw).SampledAfter < o.Since+o.GetCloseDelay() {
 		o.markUnverified(sw)
 	}
+}
+
+// mayHaveBeenDead reports that sw had no voltage at event, or within a sensing time before it.
+func (o *Observer) mayHaveBeenDead(sw grid.SwitchIndex, event *switchio.Event) bool {
+	for _, earlier := range slices.Backward(o.Draft.Observation(sw).Events) {
+		if earlier.Sequence > event.Sequence {
+			continue
+		}
+		if earlier.Live == [2]bool{} || earlier.Time < event.Time-o.Settings.SenseTime {
+			return earlier.Live == [2]bool{}
+		}
+	}
+	return event.Live == [2]bool{}
 }
 
 // beginsRecord reports that event was sensed together with the first event of the record of sw, as in a new cabinet.
