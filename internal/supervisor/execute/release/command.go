@@ -129,7 +129,7 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 		r.prepareBlocks(active, step)
 		return errAwaitingOpen
 	}
-	if awaitsGrants {
+	if awaitsGrants || r.isStartOpenBeyondMark(sw) {
 		return errAwaitingStatus
 	}
 	command.AwaitsSupply = !step.Dead && r.IsDeadSwitch(sw)

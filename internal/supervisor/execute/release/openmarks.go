@@ -6,6 +6,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/admit"
+	"fenmark.example/fenmark/internal/supervisor/execute/blocking"
 )
 
 // HasUnprovedOpens implements admit.OpenMarks.
@@ -49,4 +50,43 @@ func (r *Releaser) FindRefusingMark(sw grid.SwitchIndex) grid.SwitchIndex {
 		return refusal.Switch
 	}
 	return grid.None
+}
+
+// listSwitchesBeyondMarks returns the switches in and around the dead segments that unproved open marks alone separate
+// from the dead sections at sw.
+func (r *Releaser) listSwitchesBeyondMarks(sw grid.SwitchIndex) (switches []grid.SwitchIndex) {
+	if !r.Draft.HasUnprovedOpens() {
+		return nil
+	}
+	for _, side := range r.Model.Switches[sw].Segments {
+		section := r.FindDeadComponent(side)
+		if len(r.Draft.ListUnprovedOpens(section)) == 0 {
+			continue
+		}
+		joined := r.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+			return (r.Draft.IsClosed(other) || r.Draft.IsOpenUnproved(other)) && r.Draft.IsDead(far)
+		}, section...)
+		for _, segment := range joined.Segments[len(section):] {
+			switches = append(switches, r.Model.Segments[segment].Switches...)
+		}
+	}
+	return switches
+}
+
+// isStartOpenBeyondMark reports an open of a start sectionalizer that is under way, and that a close of sw reaches if
+// open marks precede their moves.
+func (r *Releaser) isStartOpenBeyondMark(sw grid.SwitchIndex) bool {
+	return slices.ContainsFunc(r.listSwitchesBeyondMarks(sw), func(other grid.SwitchIndex) bool {
+		return blocking.IsStartSectionalizer(&r.Model.Switches[other]) && r.IsUnderWay(other) &&
+			!r.Draft.Switch(other).Pending.Close
+	})
+}
+
+// isCloseBeyondMark reports a close that is under way, and that reaches the start sectionalizer sw if open marks
+// precede their moves.
+func (r *Releaser) isCloseBeyondMark(sw grid.SwitchIndex) bool {
+	return blocking.IsStartSectionalizer(&r.Model.Switches[sw]) &&
+		slices.ContainsFunc(r.listSwitchesBeyondMarks(sw), func(other grid.SwitchIndex) bool {
+			return r.IsUnderWay(other) && r.Draft.Switch(other).Pending.Close
+		})
 }

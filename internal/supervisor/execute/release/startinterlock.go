@@ -26,7 +26,7 @@ var errAwaitingLockout = errors.New("a reclose may still drive fault current thr
 // isAwaitingGrants reports that a close of sw could energize a switch with a start interlock
 // while its grant opens it. It polls the controllers that can exclude that.
 func (r *Releaser) isAwaitingGrants(e *estimate.Estimate, sw grid.SwitchIndex) (isAwaiting bool) {
-	for _, other := range r.findDeadBoundary(sw) {
+	for _, other := range append(r.findDeadBoundary(sw), r.listSwitchesBeyondMarks(sw)...) {
 		device := &r.Model.Switches[other]
 		if device.Remote && device.Interlock == grid.InterlockStart && r.Draft.IsClosed(other) &&
 			r.mayGrantOpen(e, other) {
@@ -80,17 +80,27 @@ func (r *Releaser) CheckOpen(sw grid.SwitchIndex) error {
 // mayDeadRecloserHideTrip reports that sw, a dead start sectionalizer, is joined to a recloser whose record ends before
 // it could have sensed a trip. That recloser may be in a dead time, with a supply that the log lacks or that returns
 // before the shot. It polls each such recloser. A silent one counts unless a reported trip ended the last supply.
-func (r *Releaser) mayDeadRecloserHideTrip(sw grid.SwitchIndex) (mayHide bool) {
+func (r *Releaser) mayDeadRecloserHideTrip(sw grid.SwitchIndex) bool {
 	if !r.HasReclosing() || !blocking.IsStartSectionalizer(&r.Model.Switches[sw]) || !r.IsDeadSwitch(sw) {
 		return false
 	}
+	// Each position of the marks needs its own walk, since a trip beyond a true mark explains no loss at sw.
 	near := r.Model.Switches[sw].Segments[grid.From]
+	return r.mayJoinedRecloserHideTrip(near, func(grid.SwitchIndex) bool { return false }) ||
+		r.Draft.HasUnprovedOpens() && r.mayJoinedRecloserHideTrip(near, r.Draft.IsOpenUnproved)
+}
+
+// mayJoinedRecloserHideTrip is mayDeadRecloserHideTrip for the dead segment near, if the open switches for which
+// isMarkedEarly holds still conduct.
+func (r *Releaser) mayJoinedRecloserHideTrip(
+	near grid.SegmentIndex, isMarkedEarly func(grid.SwitchIndex) bool,
+) (mayHide bool) {
 	var silentSequenceTime time.Duration
 	isLastSupplyKnown := false
 	r.Walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		isLastSupplyKnown = isLastSupplyKnown || r.mayHaveGivenLastSupply(other, far)
 		if !r.Draft.IsClosed(other) || r.Draft.Laterals.Contains(far) {
-			return false
+			return isMarkedEarly(other) && r.Draft.IsDead(far) && !r.Draft.Laterals.Contains(far)
 		}
 		switch device := &r.Model.Switches[other]; {
 		case !device.HasReclosing() || r.Draft.Switch(other).RecloseBlock.GetConfirmed() || r.hasReportedLossInFull(other):
@@ -165,7 +175,7 @@ func (r *Releaser) CanOpenBeforeShot(sw grid.SwitchIndex) bool { return r.getSpa
 // admitOpen returns why the open of sw by active cannot be released now, or nil. It may shorten the lifetime of
 // command.
 func (r *Releaser) admitOpen(active *statepb.Plan, sw grid.SwitchIndex, command *statepb.Command) error {
-	if r.isUnderTest(sw) {
+	if r.isUnderTest(sw) || r.isCloseBeyondMark(sw) {
 		return errAwaitingClose
 	}
 	if r.mayLoopHideSequence(sw) || r.mayDeadRecloserHideTrip(sw) {

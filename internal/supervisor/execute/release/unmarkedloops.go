@@ -20,7 +20,8 @@ type uncertainTie struct {
 	far grid.SegmentIndex
 }
 
-// listUncertainTies returns those of the dead section of sw.
+// listUncertainTies returns those of the dead section of sw, and of each dead section that switches with no controller
+// may join to it. Any number of those in series can be closed while they are recorded as open.
 func (r *Releaser) listUncertainTies(sw grid.SwitchIndex) (ties []uncertainTie) {
 	if !r.HasReclosing() || !r.IsDeadSwitch(sw) {
 		return nil
@@ -31,7 +32,7 @@ func (r *Releaser) listUncertainTies(sw grid.SwitchIndex) (ties []uncertainTie) 
 			(!device.Remote || r.isDeadAndOpenedByHand(other) || r.mayHaveUnreportedClose(other, far)) {
 			ties = append(ties, uncertainTie{other, far})
 		}
-		return isClosed && r.Draft.IsDead(far) && !r.Draft.Laterals.Contains(far)
+		return (isClosed || !device.Remote) && r.Draft.IsDead(far) && !r.Draft.Laterals.Contains(far)
 	}, r.Model.Switches[sw].Segments[grid.From])
 	return ties
 }
