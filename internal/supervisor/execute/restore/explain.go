@@ -52,6 +52,7 @@ var causeDetails = map[string]string{
 	plan.CauseInseparable: "closed switches that cannot be opened now join it to a fault",
 	causeLocating:         "the indications that would clear it have not arrived",
 	causeUnproved:         "the indications cannot rule out a fault in it, and no switch with a line test can energize it",
+	plan.CauseUntestable:  "its supply path may hold a fault, and no switch with a line test can energize that path",
 	causeMode:             "its feeder's mode forbids automatic restoration",
 	causeStopped:          "automatic closing is stopped",
 	causeFailedTest:       "a line test failed, and no operable switch can test fewer of its segments",
@@ -123,6 +124,12 @@ func (r *Restorer) explainArea(area []grid.SegmentIndex) (explained []plan.Reaso
 				reason.Detail += fmt.Sprintf(" (switch %s)", r.Model.Switches[sw].ID)
 			}
 		}
+		if reason.Cause == plan.CauseNoPath && v.isRefusedAsUnproved(member) {
+			if reason.Cause = plan.CauseUntestable; v.segments[index].verdict == estimate.Unproved {
+				reason.Cause = causeUnproved
+			}
+			reason.Detail = causeDetails[reason.Cause]
+		}
 		if refusal := v.findRefusal(member); refusal != nil && (isUnrestored || reason.Cause == causeRestoring) &&
 			!v.segments[index].isExcluded {
 			reason.Segment, reason.Cause, reason.Detail = member, causeRefused, refusal.Error()
@@ -141,6 +148,17 @@ func (r *Restorer) explainArea(area []grid.SegmentIndex) (explained []plan.Reaso
 		explained = append(explained, reason)
 	}
 	return explained
+}
+
+// isRefusedAsUnproved reports that the estimator has refused a planned close with no line test into an unproved segment
+// of the dead section of segment. The planner takes that switch for inoperable.
+func (v *planView) isRefusedAsUnproved(segment grid.SegmentIndex) bool {
+	return len(v.refused) > 0 && slices.ContainsFunc(v.FindDeadComponent(segment), func(member grid.SegmentIndex) bool {
+		return v.getSegment(member).verdict == estimate.Unproved &&
+			slices.ContainsFunc(v.listOuterSwitches(member), func(sw grid.SwitchIndex) bool {
+				return slices.Contains(v.refused, sw) && !v.Links.HasLineTest(sw)
+			})
+	})
 }
 
 // FindExplanation returns the cached result of Explain, unless it had expired by the time validAt or the segment's area has changed.
