@@ -177,7 +177,9 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [early-open-mark-exposes-next-zone-tag](early-open-mark-exposes-next-zone-tag.md) | After an early open mark, automation energized a tag behind the next controller |
 | [early-open-mark-hides-blown-fuse](early-open-mark-hides-blown-fuse.md) | Two marks of a fuse left its fault unlisted |
 | [early-open-mark-hides-second-entry](early-open-mark-hides-second-entry.md) | An early open mark let one exit balance two entries, and a breaker closed onto the fault |
+| [early-open-mark-lists-healthy-segment](early-open-mark-lists-healthy-segment.md) | An upstream fault lists the segment beyond an early open mark as faulted |
 | [early-open-mark-of-fuse-clears-fault](early-open-mark-of-fuse-clears-fault.md) | A fault behind an early open mark counted as clear |
+| [early-open-mark-opens-start-switch-in-shot](early-open-mark-opens-start-switch-in-shot.md) | Two early open marks let a `start` switch open during a shot |
 | [early-open-mark-overloads-backup](early-open-mark-overloads-backup.md) | A close after an early open mark overloaded a feeder, or could energize a fault |
 | [early-open-mark-shows-live-lateral-dead](early-open-mark-shows-live-lateral-dead.md) | A live lateral was called dead after an early open mark |
 | [early-open-mark-voids-hold-in-dead-time](early-open-mark-voids-hold-in-dead-time.md) | Below an early open mark, an open in a dead time held nothing |
@@ -879,6 +881,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [unproved-election-cancels-return](unproved-election-cancels-return.md) | An unproved election cancelled a return between its open and its close |
 | [unproved-election-forgets-failed-test](unproved-election-forgets-failed-test.md) | An unproved election and a new cabinet forgot a failed line test |
 | [unproved-lateral-advised-to-repair](unproved-lateral-advised-to-repair.md) | A healthy lateral behind a manual switch was advised a repair |
+| [unproved-segment-listed-as-no-path](unproved-segment-listed-as-no-path.md) | An unproved segment beside an operable tie was listed as `no_path` |
 | [unread-forwarded-answers-block-operators](unread-forwarded-answers-block-operators.md) | One viewer's unread answers blocked every forwarded answer at a follower |
 | [unrelated-radio-return-clears-unproved-fault](unrelated-radio-return-clears-unproved-fault.md) | A tie mark erased a pending verdict behind a silent breaker |
 | [unrelated-trip-explains-open-by-hand](unrelated-trip-explains-open-by-hand.md) | An unrelated trip explained an outage that a person had begun |
