@@ -11,6 +11,8 @@ until the directory has that takeover, every survivor has answered without it, o
 
 **What remains** is the stated limit of a takeover whose earlier majority goes on. The replicas cannot tell that a stopped survivor holds one, so `fenmark status` and another copy of `cluster/` show nothing.
 An administrator who starts that survivor against the message still loses the later writes.
+That stays open under this name. `TestSurvivorOfAnAbandonedTakeoverKeepsLaterWrites` in `deploy` is expected to fail: it takes over from a copy of `cluster/`, and loses a tag that the returned majority confirmed.
+A survivor that refused an old takeover would need to know whether the other majority has gone on, and may not hear it. That was not built.
 
 **Cost.** Until then, each such command exits with status 3.
 

@@ -24,6 +24,8 @@ The sweep has one fault on a reclosing feeder, and an operator's open at a rando
 
 **Cost.** A person's brief supply between the request and the report of the open no longer ends the hold.
 
-**Open.** In 7 of the first 400 runs, before and after, the load stays held although the auditor expects its restoration. In the one that was traced, a plan had opened a switch further up between the request and the open. A release restores it.
+**An error of the audit.** In 7 of the first 400 runs, before and after, the load stays held although the auditor expects its restoration. One was traced, and repeats under four seeds.
+The request comes in a dead time at 16.24 s, with the path to the recloser closed. A plan opens a switch further up at 16.90 s, and the operator's open ends at 17.34 s, so the auditor finds that it cut nothing off.
+By the [rules](../../docs/operating-rules.md#holds), an operator's open holds the load that it was to drop, so the product is right. A release restores that load. The auditor is unchanged, and the other six were not traced.
 
 **Tests.** The cases `shot-ends-hold-of-operator-open`, `late-shot-report-ends-hold-of-operator-open` and `late-shot-loss-escapes-hold-of-operator-open` fail without the fix.
