@@ -1,6 +1,6 @@
 # Suspected bugs
 
-Testers and reviewers (models) noted these.
+Testers and reviewers (models) noted these. The [replayed seeds](bugs/replayed-leads.md) have cases, or pass near `fec142fd`.
 
 ## Reproduced, with no test
 
@@ -8,12 +8,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 
 | commit | what | seeds |
 | --- | --- | --- |
-| `e2f1adbd` | A shown fault is cleared behind a fuse that a crew pulled with no mark, or with latched flags beside a fuse. These are probably stated limits. | 31021226, 31032232, and with `--devices dnp3` 31120372 |
-| `e2f1adbd` | The estimate excludes a true position, or a true cold load | 31130910 with `--devices dnp3` |
-| `e2f1adbd` | A blown fuse is not listed | 42003454, and with `--devices dnp3` 31130846, 31130993 |
-| `e2f1adbd` | A restriction rises after a new cabinet, or the hold of a lateral ends | 42003932, 46000315 |
 | `ec42ee67` | A plan shows as applied late. The first seed has a disk that takes 3.6 s to sync. | 31031203, 31031712, 31032329, and with `--devices dnp3` 31130515 |
-| `ec42ee67` | The replay refutes a counterexample of the audit. In the first seed, a grant's open follows a failed shot by 0.17 s. | 31030032, 31030087, and with `--devices dnp3` 31131078 |
 
 - On real processes, `GetFeeder` showed a blown fuse's lateral as live for over 5 s around a failure ([last check](last-check.md)).
 - All three runs of `soak --ordinary` in that check stranded load, and in one, two blocks of reclosing outlasted their tags by 25 and 27 s. The soak's check of approvals ignores that a return to normal replaces one.
@@ -21,7 +16,6 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 
   | failure | seeds |
   | --- | --- |
-  | Queries are refused | 61090257 |
   | A plan shows as applied late | 61025846, 61191770 |
 
 - Near `4c912f05`, 9 of the 8,000 default seeds from 750000001 strand load or restore it late. Two do so in 2 of 10 runs each, against none before the validated verdicts.
@@ -34,44 +28,25 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
   the old estimator did in none of 10. The one that was traced had had three brief supplies.
 - After a stop of most replicas' clocks, a time bound may still clear a zone beyond a silent or manual switch. No seed has shown it. [Recounts](bugs/recounts.md) has the mechanism.
 - At `e2f1adbd`, the default seed 45000116 strands load: its close is unanswered during a long loss of the downlink, and its cabinet is replaced. [Recounts again](bugs/recounts-again.md) sorts fifteen earlier ones.
-- At `ad86bd73`, default seed 34001030 raised a silent segment from unproved to in zone after a model change. It passes now, but its cause was not found, and it would not shrink.
-- With `--with fuses,new-cabinets,batteries`, the hold of a lateral ends with no release in seed 33000151, near `e2f1adbd`.
 - A failover in a reclosing sequence can strand load.
 - In seed 610000565 of `--ordinary --practices --with fuses,tags,reclosing` at `4c6a9934`, the controllers behind a blown fuse isolate nothing while there is no leader. [Stranded seeds](stranded-seeds.md) sorts further ones.
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. [One cause](bugs/takeover-strands-every-outage.md) is fixed, and that seed was not run again. One run also kept two blocks over 10 s after an election on old disks.
 - In one start at 25,000 feeders, with an unproved first election and a hung replica, four controllers stayed silent for up to 96 s, so the cluster did not become ready.
 - At `42aafbcb`, `grid-return` at 25,000 feeders shows 797 plans as applied late, and `hurricane-full` 33. The last 1% of the breakers take 35 s ([measurements](full-size-runs.md)). None of that is traced.
-- At `9178d380`, seed 99100138 of `--ordinary --practices --with small-thresholds` clears a shown fault on a lateral until the trip's report, as `early-open-mark-of-fuse-clears-fault` does.
 - Seed 88200032 with `--with small-thresholds` never restores a segment after two faults and an order. Its case fails at `8cbb2449` too.
 - At `f7a68a1a`, the real [DNP3 storms](dnp3-adapter.md#a-third-sweep) of seeds 561, 563 and 564 each stranded load on one feeder, and passed when repeated. The same page lists the seeds of that sweep that are not traced.
 - A DNP3 switch that jammed in mid-travel once gave an `applied` plan. In two restorations on real processes with such a jam, the plan stayed `running`.
-- At `12167bee`, with `--ordinary --practices --devices dnp3`, a blown fuse is not listed in seed 57000284. Seed 57000099 raises a verdict with no observation, 57000511 underestimates a cold load, and in 57000061 the plant refutes a `merged_flag` history. None is traced.
-- Near `31fcfeef`, with `--ordinary --practices --devices dnp3`, a correction in seed 20033 withdraws a true interruption of 15 s. It is not traced.
+- Near `fec142fd`, with `--ordinary --practices --devices dnp3`, a blown fuse is not listed in seed 57000284. It did not shrink in time, and is not traced.
 - Near `2b9789f7`, the full `ice-days` of seed 1 files one incident of `f32`, at 14,305 s, as two. In its short form, a lateral incident once omitted the fuse that had blown, and seed 2 omits one repaired trunk fault from the report.
-- Near `4c1726a6`, these seeds of `--ordinary --practices` give a wrong answer, and are not traced: 82000409 and 82001086 (a lost source's bus has supply), 82001559 (a dead segment is called live under a tag), 82001046, 82001755, 82001985 and 82002548 (the report misdates an outage), 82002254 (two incidents for one) and 82002839 (an effect).
 - In dense storm 27 of the history's tests, the report's incidents differ from the plant's. The other 39 of the first 40 are exact.
-- Testers saw each of these once, and nobody has tried to repeat them: a trip during an empty battery that the history calls an open to isolate, a false outage at the completion of an order that opens before it closes, and alarms that omit customers for 3 to 6 s after an open at a lost source.
+- Testers saw each of these once, and nobody has tried to repeat them: a trip during an empty battery that the history calls an open to isolate, and alarms that omit customers for 3 to 6 s after an open at a lost source.
 - One real run's history showed a dead trunk segment as supplied for 27 s, and another logged one loss of a source as two.
 - When two sources return together, the one that reports first can take the utility's allowance for load of a low priority.
 - At `7e559b80`, one recorded run on real processes left two reclosers blocked at its end, and four segments `close_refused` for over 60 s. It also omitted five dead segments from a list, each near a failure.
 - A manual tie that was marked open, closed with no mark, and then marked and opened again left a healthy segment `faulted`, in one run.
 - In one loss of 1,000 feeders on a loaded machine, a whole feeder became held. The plant may have sensed late.
 - After a report of a found fault behind a recloser with no controller, one run listed the healthy segment upstream as `faulted`. It did not repeat on a small network.
-- One audit says that a breaker could reclose onto a confirmed tag behind a blown fuse. It is not traced.
 - At `7a77a582`, with an order on a manual tie, a loss of the neighbour's source 30 ms after a trip leaves an upstream zone `unproved`. `d5d803f5` restores it.
-- At `bd396925`, with `--ordinary --practices --with fuses,tags,reclosing`, seed 610000111 lists a healthy segment as `faulted`, and 610000174 holds one needlessly.
-- At `4c1726a6`, with `--ordinary --practices`, seed 82004416 clears a shown fault behind a fuse whose two marks commit in reverse order, and 82003531 lists no blown fuse. A plan energizes what a person has opened in 82003596, 82003995 and 82006569.
-  In the last, an operator opens the dead breaker of a lost source, so the audit may be wrong. None is traced further.
-- At `b9bcab86` and `4c1726a6`, two seeds of `--ordinary --practices` concern a confirmed tag. In 82008835, the tag lies behind a fuse that a crew pulls, closes and pulls again with no mark, and the breaker is never blocked and recloses.
-  In 82008839, a fault in a loop blows the trunk fuse before the tag, and the breaker's block ends with another tag. Neither is traced, nor are 82008928, where a lateral's hold ends, and 82009547, where the estimate excludes a grant's open.
-  Near `ccb14757`, a need of a line test ends with no new event in 82008593 and 82009524.
-
-These seeds of `--ordinary --practices` were traced near `a0c9903a`, and are not fixed:
-
-| seeds | what |
-| --- | --- |
-| 5812078, a default seed | The audit reports an operator's probe as a test against a located fault. A crew opens a manual switch of that zone while the probe travels, which is probably why. |
-| 5801219, and at `58f7b921` 84000014 and 84000228 with `--with reclosing,crews,long-dead-times,source-losses` | The audit takes a reclose from the backfed bus of a lost source as a dead close. |
 
 At `ec8eac45`, `hurricane` seed 530006 leaves a segment with no sensor [`unproved` between cleared neighbours](storm-tail.md#a-second-look-at-the-missed-time-limits). Neither 12 replays near `a92f2576` nor 1,800 lockouts of a small feeder at each commit repeated it.
 

@@ -108,6 +108,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [completed-order-extends-no-failed-test](completed-order-extends-no-failed-test.md) | A failed test omitted the segment beyond a silent tie that an order had closed |
 | [completed-order-leaves-section-unproved](completed-order-leaves-section-unproved.md) | A transfer that only an order's completion recorded left its section unproved |
 | [completed-order-leaves-silent-switch-open](completed-order-leaves-silent-switch-open.md) | A silent switch counted as open after an order had closed it |
+| [completed-transfer-logs-false-outage](completed-transfer-logs-false-outage.md) | The completion of a transfer by hand logs a false outage |
 | [compressed-write-loses-its-reserve](compressed-write-loses-its-reserve.md) | Viewers' uploads blocked an operator's compressed write |
 | [confirmed-trip-drops-suspect-behind-tie-mark](confirmed-trip-drops-suspect-behind-tie-mark.md) | A confirmed trip drops a suspect behind an early tie mark |
 | [confirming-tie-mark-strands-pickup](confirming-tie-mark-strands-pickup.md) | An open mark of an open tie stranded a pickup |
@@ -664,6 +665,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [replaced-majority-returns](replaced-majority-returns.md) | Two replaced replicas returned as a second cluster |
 | [replacement-succeeds-unsecured](replacement-succeeds-unsecured.md) | `replace-replica` succeeded while an old disk could undo its revocation |
 | [replacement-takes-used-address](replacement-takes-used-address.md) | `replace-replica --address` accepted another replica's address |
+| [replayed-leads](replayed-leads.md) | The seeds of the open leads, replayed |
 | [replica-resumed-from-snapshot](replica-resumed-from-snapshot.md) | A replica that started from a snapshot of its memory lost acknowledged writes |
 | [report-drops-avoided-minutes](report-drops-avoided-minutes.md) | Avoided minutes after the end of a period counted in none |
 | [report-drops-interruption-at-period-end](report-drops-interruption-at-period-end.md) | An interruption across the end of a period counted in none |
@@ -867,6 +869,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [undirected-flag-behind-unmarked-tie](undirected-flag-behind-unmarked-tie.md) | Undirected flags behind an unmarked tie blamed the wrong fuse |
 | [undirected-flags-in-loop](undirected-flags-in-loop.md) | The auditor gave undirected flags a direction in a loop |
 | [unequal-history-days-blocks-wait](unequal-history-days-blocks-wait.md) | `status --wait` never ended once a replica kept more days of history than its peers |
+| [unindicated-dnp3-breaker-unlists-blown-fuse](unindicated-dnp3-breaker-unlists-blown-fuse.md) | Over DNP3, a blown fuse behind a breaker with no indicator is not listed |
 | [unknown-supply-raises-no-alarm](unknown-supply-raises-no-alarm.md) | A segment that was live from an unknown supply raised no alarm |
 | [unlogged-heartbeat-lowers-verdict](unlogged-heartbeat-lowers-verdict.md) | A heartbeat that was not logged lowered a verdict |
 | [unlogged-status-vouches-for-supply](unlogged-status-vouches-for-supply.md) | After a restore, dead segments were missing from the outages, and live ones were listed as dead |
