@@ -11,3 +11,6 @@ In seed 82003697, the joining switch is a recloser with no indicator whose prote
 **Cost.** Those segments need a repair report, like the rest of the zone.
 
 **Test.** The cases `located-fault-covers-unindicated-zone` and `located-fault-covers-unindicated-recloser`.
+
+**The case also shows an older bug.** With seed 5, here and at `4c1726a6`, `f2-b20` counts at 10.8 times its load and stays dead. A manual tie beside it is marked 1.6 s after its close, so a measurement in between probably took the loop's current for that segment's.
+Discarding measurements at such a mark could hide a real rise of load, and was not built. The case has the marker `load-bound-exceeds-true-load`, which names no kind, so a line test against the located fault still fails it under every seed.
