@@ -41,10 +41,15 @@ A model replayed the seeds of the [open leads](../open-leads.md) that had an uns
 | 82008839 | `audit-requires-block-above-blown-fuse` | the same |
 | 31131078 | `refuted-silent-recloser-counterexample` | `audit-counterexample-is-refuted` |
 | 57000061 | `refuted-merged-flag-counterexample` | `audit-counterexample-is-refuted` |
+| 57000284 | `two-fuses-blow-at-one-reclose` | `fuse-shares-flag-with-further-fault` |
+| 83000389 | `fuse-blows-with-trip-at-pickup` | `latched-flag-hides-trip-beside-fuse` |
+| 83000395 | `answer-full-disks-lengthen-outage` | `report-misdates-outage` |
+| 83000590 | `answer-effect-counts-blown-lateral` | `effect-counts-blown-lateral` |
+| 83000136 | `silent-ordered-tie-hides-overload` | the same |
 
 - The cases of 82001559 and 82002254 fail only under their own seeds, of the seven that were played under each condition. A change of the random draws may hide them.
 - 84000228 fails as 5801219 does, under one of seven seeds, so it has no case of its own.
 - In 82008839, the simulated crew probably attests the blown fuse, and the check of ended blocks ignores that. The fuse is open, so no shot could reach the tag.
-- These pass near that commit, which shows no fix, since a seed draws another case as the fuzzer changes: 5812078, 31030032, 31030087, 31120372, 31130910, 33000151, 34001030, 42003454, 42003932, 46000315, 82006569 and 83000556.
+- These pass near that commit, which shows no fix, since a seed draws another case as the fuzzer changes: 5812078, 31030032, 31030087, 31120372, 31130910, 33000151, 34001030, 42003454, 42003932, 46000315, 82006569, 83000257 and 83000556.
 
 The next action of an `unproved` alarm can print `--incident 0`. That is the flag's default, so the command is the same as without it, and it is unchanged.
