@@ -152,6 +152,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [successor-check](successor-check.md) | A leader compared with one that is built from its snapshot. |
 | [stranded-seeds](stranded-seeds.md) | The fuzz seeds that still strand load, by cause. |
 | [review-of-corrected-checks](review-of-corrected-checks.md) | An independent review of each change to a checker. |
+| [review-of-the-last-fixes](review-of-the-last-fixes.md) | An independent review of the tests that changed with the last fixes, three gaps in holds, and four exemptions. |
 
 ## Bugs
 

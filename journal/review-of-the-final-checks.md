@@ -66,7 +66,7 @@ A second build lacked eight exemptions. It played their own cases, and 700 seeds
 | `276a6682`, `87e129c8` | Kept. One seed and three need them, before any report is due. |
 | `0a7e8f61`, `eb82b128`, `4d13cf36`, `f300bc09` | Kept, although none of the 700 seeds needed them. Each describes a true report or an unreported move, so its removal would only add rare false failures. |
 | `514f9274`, `33268cc0`, `c32b1764`, `6db4c032`, `1a5f0890`, `31a00e4b`, `0514d39f`, `6b7bf38d`, `18caf218` | Kept by reading. No supervisor could prevent what they excuse. |
-| `580177d0`, `62a151e7`, `bc3fa6a8`, `8d87f99f` | Not tried. |
+| `580177d0`, `62a151e7`, `bc3fa6a8`, `8d87f99f` | Kept, after [a later trial](review-of-the-last-fixes.md#the-four-exemptions-that-were-not-tried). |
 
 ## Tests that failed now and then
 
