@@ -9,3 +9,5 @@
 **Cost.** None was seen.
 
 **Test.** The case `reclose-sensed-before-hand-open`, whose seed 11193 fails without the fix.
+
+**Open.** In 1 of 2,000 such opens, the switch senses its position before the trip's loss. The first segment behind it is held, and the next is ascribed to the trip. No fix was tried. The case `slow-sensor-orders-hand-open-before-trip` is expected to fail.
