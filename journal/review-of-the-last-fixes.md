@@ -1,6 +1,6 @@
 # Review of the fixes after `4c1726a6`
 
-A reviewer (a model) that wrote none of the commits from `4c1726a6` to `31723d80` read each one that changes a checker, an existing case or marker, or what an existing test asserts.
+A reviewer (a model) that wrote none of the commits from `4c1726a6` to `52b86dd3` read each one that changes a checker, an existing case or marker, or what an existing test asserts.
 A verdict rests on reading alone unless its row names a run. The plant, the simulator and the fuzzer's draws did not change.
 
 ## Verdicts
@@ -26,9 +26,10 @@ A verdict rests on reading alone unless its row names a run. The plant, the simu
 | `356c7b5f` | As strict; part of a fix, and undeclared | It expects a reworded note. |
 | `3f33e871` | **Weaker; part of a revert** | The test of `4b15ae62` becomes an expected failure with a row, since that fix kept a source lost after a dip. A new test covers the dip. |
 | `92133061` | Accepted | A case of `785f8715` gains a marker for an older bug of the load bound. With that marker, the case still fails at `4c1726a6` for the line test that it guards against. |
-| `2cc3aac0`, `31723d80` | Accepted | They add 40 cases with markers, and change no existing one. |
+| `2cc3aac0`, `31723d80` | Accepted, but **one marker covers a regression** | They add 40 cases with markers, and change no existing one. Of those, 39 also fail at `4c1726a6`. `suspend-and-leader-kill-refuse-queries` passes there. It fails under 8 of 8 seeds at `92e7db97`, and under none at its parent. So it is a cost of that fix, which protects acknowledged writes. |
+| `60edd1b0` | Accepted | It adds seed 13038, below, as a case with a marker. |
 
-No case that passed at `4c1726a6` has gained a marker, and no safety check has gained an exemption for a seed.
+No case that existed at `4c1726a6` has gained a marker, and no safety check has gained an exemption for a seed.
 
 ## The product
 
@@ -56,7 +57,7 @@ A scratch build lacked each of them. Only the first belongs to the auditor; the 
 
 - `fenmark bench grid-return --mode simulate --feeders 200 --seed 2 --runs 1` has 142 violations at `a118c48d`, and as many at `4c1726a6`. Of those, 140 are late or missing restorations, and two are plans that showed as applied late. None concerns safety. It was not traced.
 - Eight of those 400 fuzz seeds fail, each also at `4c1726a6`: 85000056, 85000061, 85000218, 85000237, 85000318, 85000333, 85000335 and 85000340. None is a safety violation. They were not traced.
-- At `429e0b64` and at `4c1726a6`, one of 2,000 opens by hand breaks promise 8: seed 13038 of that sweep, with `sense_ms` 1,500 and a bad radio (median 250 ms, p99 1.5 s, 15% loss). A fault on `c` at 12 s clears after one trip, and a crew opens `s2` at 12.36 s. That switch senses its position before the loss. So `g` is held, but `h` is ascribed to the trip, and the tie supplies it.
+- At `429e0b64` and at `4c1726a6`, one of 2,000 opens by hand breaks promise 8: seed 13038 of that sweep, with `sense_ms` 1,500 and a bad radio (median 250 ms, p99 1.5 s, 15% loss). A fault on `c` at 12 s clears after one trip, and a crew opens `s2` at 12.36 s. That switch senses its position before the loss. So `g` is held, but `h` is ascribed to the trip, and the tie supplies it. The case is `slow-sensor-orders-hand-open-before-trip`.
 
 ## Bookkeeping
 

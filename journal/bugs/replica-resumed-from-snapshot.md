@@ -19,6 +19,7 @@ The clock seeds the new random ids, so two clones of one snapshot differ.
 The corrections are now summed, less a quarter of the elapsed time, and it fires 340 times. Bounds for the replaced incarnation still correct the clock.
 
 **Cost.** A plain suspend has the same inputs, so it costs what a restart does. With every peer up, that is a round trip. With one of three down, it needs six witnesses and an unproved election.
+The known issue `suspend-and-leader-kill-refuse-queries` began with this fix: with the radio down too, its case refuses 8% of the queries.
 
 | seeds | unproved elections | failed |
 | --- | --- | --- |
