@@ -36,8 +36,8 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - Seed 88200032 with `--with small-thresholds` never restores a segment after two faults and an order. Its case fails at `8cbb2449` too.
 - At `f7a68a1a`, the real [DNP3 storms](dnp3-adapter.md#a-third-sweep) of seeds 561, 563 and 564 each stranded load on one feeder, and passed when repeated. The same page lists the seeds of that sweep that are not traced.
 - A DNP3 switch that jammed in mid-travel once gave an `applied` plan. In two restorations on real processes with such a jam, the plan stayed `running`.
-- Near `fec142fd`, with `--ordinary --practices --devices dnp3`, an alarm calls a live segment dead in seed 83000628, and the report omits an interruption in 83000632. Neither shrank within four minutes, and neither is traced.
 - Near `2b9789f7`, the full `ice-days` of seed 1 files one incident of `f32`, at 14,305 s, as two. In its short form, a lateral incident once omitted the fuse that had blown, and seed 2 omits one repaired trunk fault from the report.
+- Near `fec142fd`, with `--ordinary --practices --devices dnp3`, the report omits the first interruptions of two simultaneous faults in seed 83000632. Its shrunk case is too slow to keep.
 - In dense storm 27 of the history's tests, the report's incidents differ from the plant's. The other 39 of the first 40 are exact.
 - Testers saw each of these once, and nobody has tried to repeat them: a trip during an empty battery that the history calls an open to isolate, and alarms that omit customers for 3 to 6 s after an open at a lost source.
 - One real run's history showed a dead trunk segment as supplied for 27 s, and another logged one loss of a source as two.

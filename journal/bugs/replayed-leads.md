@@ -46,8 +46,10 @@ A model replayed the seeds of the [open leads](../open-leads.md) that had an uns
 | 83000395 | `answer-full-disks-lengthen-outage` | `report-misdates-outage` |
 | 83000590 | `answer-effect-counts-blown-lateral` | `effect-counts-blown-lateral` |
 | 83000136 | `silent-ordered-tie-hides-overload` | the same |
+| 83000628 | `answer-collapse-raises-outage-alarm` | `collapse-counts-as-interruption` |
 
-- The cases of 82001559 and 82002254 fail only under their own seeds, of the seven that were played under each condition. A change of the random draws may hide them.
+- 83000632 has no case. A run of its two faults takes 10 s, and cut to 25 s of virtual time it passes 200 seeds.
+- The cases of 82001559, 82002254 and 83000628 fail only under their own seeds, of the seven that were played under each condition. A change of the random draws may hide them.
 - 84000228 fails as 5801219 does, under one of seven seeds, so it has no case of its own.
 - In 82008839, the simulated crew probably attests the blown fuse, and the check of ended blocks ignores that. The fuse is open, so no shot could reach the tag.
 - These pass near that commit, which shows no fix, since a seed draws another case as the fuzzer changes: 5812078, 31030032, 31030087, 31120372, 31130910, 33000151, 34001030, 42003454, 42003932, 46000315, 82006569, 83000257 and 83000556.
