@@ -22,6 +22,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [advised-discard-measured-does-nothing](advised-discard-measured-does-nothing.md) | The advised `forecast --discard-measured` did nothing, and exited 0 |
 | [advised-hand-close-assumes-line-test](advised-hand-close-assumes-line-test.md) | The check of a close by hand relied on a line test |
 | [advised-open-refused-by-proposed-plan](advised-open-refused-by-proposed-plan.md) | The advised open was refused, since a proposed plan held it |
+| [advised-patrol-omits-joined-laterals](advised-patrol-omits-joined-laterals.md) | The advised patrol omits the laterals of a joined outage |
 | [advised-repair-omits-finding](advised-repair-omits-finding.md) | The advised repair report left the zone dead |
 | [advised-tie-invents-fault-on-backup](advised-tie-invents-fault-on-backup.md) | Marking a tie closed placed a fault in the live backup |
 | [advised-tie-takes-supply-from-blown-fuse](advised-tie-takes-supply-from-blown-fuse.md) | A crew was told to close a tie to a lateral whose fuse may have blown |
