@@ -127,6 +127,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [close-model](close-model.md) | Sizing the Promela model for an exhaustive search. |
 | [independent-check](independent-check.md) | The soak test's linearizability check, and what a separate review found. |
 | [last-check](last-check.md) | The promises checked on an ordinary fleet of real processes, and the earlier releases' data. |
+| [check-after-the-last-fixes](check-after-the-last-fixes.md) | The promises checked again on real processes, with DNP3 devices and restores, and each failure's cause. |
 | [dependency-review](dependency-review.md) | The code read against Raft, Pebble, Connect, pandapower and MATPOWER. |
 | [operator-advice](operator-advice.md) | One source for causes, counts and next actions, and how a sent write is cancelled. |
 | [undecidable](undecidable.md) | Another history as the only excuse for a dead segment, and what stays a violation. |
