@@ -100,6 +100,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [closed-mark-erases-failed-test](closed-mark-erases-failed-test.md) | An early closed mark erased a failed line test |
 | [closed-mark-erases-located-fault](closed-mark-erases-located-fault.md) | A closed mark erased a located fault |
 | [closed-switch-counts-open-after-marked-tie](closed-switch-counts-open-after-marked-tie.md) | A closed switch counts as open after a fault behind a marked tie |
+| [collapse-beside-manual-switch-holds-zone](collapse-beside-manual-switch-holds-zone.md) | A voltage collapse beside a manual switch counts as a person's open |
 | [collapse-hides-fault](collapse-hides-fault.md) | A voltage collapse hid a second fault |
 | [compacted-lost-entries-block-rejoin](compacted-lost-entries-block-rejoin.md) | A replica that had compacted lost automatic entries did not rejoin |
 | [compacted-mark-erases-located-fault](compacted-mark-erases-located-fault.md) | Compaction of an early closed mark erased a located fault |
