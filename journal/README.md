@@ -62,6 +62,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [full-size-runs](full-size-runs.md) | The hurricane and the lost grid at 200,000 controllers, before and after the work on the leader. |
 | [dividing-the-leader](dividing-the-leader.md) | Admission on workers with read sets, each change's gain, and why a blackout's target is missed. |
 | [leader-against-the-release](leader-against-the-release.md) | A blackout and two smaller storms, timed alternately with the last release. |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | Hurricanes, ice storms and a blackout after the last fixes, beside the release. |
 | [needless-planning](needless-planning.md) | Reviews, searches and admissions that found nothing. |
 | [breakers-first](breakers-first.md) | Opening the breakers of a lost grid before its outages are logged. |
 | [replica-size](replica-size.md) | What a replica's memory holds, and what was removed. |
