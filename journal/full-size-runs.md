@@ -95,6 +95,33 @@ The void hurricane at `8cbb2449` was used only for its profiles, so the cost of 
 
 I first built that round of runs from the wrong commit, since a rebase had failed unnoticed. That gave the second start of `8cbb2449`.
 
+## After the later bug fixes
+
+These answer question 5, with the same seeds and one audited run each, on twenty machines that nobody selected.
+
+| `hurricane-full`, both valid | `4c1726a6` | `2cc3aac0` |
+| --- | --- | --- |
+| CPU time lost by the replicas' machines | 0 to 34% | 9 to 28% |
+| replicas lost with the leader's site | 1 | 2 |
+| `restore_s` p50 / p90 / p99 | 21.6 / 45.4 / 693 s | 21.8 / 45.7 / 692 s |
+| violations: safety; plans late; time limits | 0; 0; 475 | 0; 3; 499 |
+| first close after the site's loss; needless elections | 2.0 s; 0 | 2.0 s; 0 |
+| a query's p50 at the peak; its p99 in the run | 17; 83 ms | 25; 117 ms |
+| the leader's cores; memory; longest turn | 3.8; 7.0 GiB; 491 ms | 3.8; 7.4 GiB; 653 ms |
+| the loop at the peak: computing; waiting for a commit; idle | 83; 11; 3% | 85; 11; 0% |
+| controllers with a grant: half / 90% / all | 60 / 73 / 102 s | 87 / 104 / 138 s |
+
+Every missed limit is a segment that was never restored, on 41 and 43 feeders.
+
+[The manual](../docs/performance.md#the-full-fleet) has both runs of `grid-return`. The replicas' machines lost 1 to 19% of their CPU time at `4c1726a6`, and 7 to 22% at `2cc3aac0`.
+The second is void, since a field machine that lost 24% began events late. Its figures come from a build whose `merge` reports on such a run too. **It is much worse, and one run cannot tell the machines from the code.**
+
+- At `4c1726a6`, 122 of the 235 late plans lay behind fast collectors, which led to [a fix](bugs/longer-plans-of-a-lost-grid-apply-late.md). The second run does not confirm its gain.
+- At `2cc3aac0`, the audit lists the first 1,000 late plans, all from 20 to 40 s. 958 lie behind collectors of 19.2 kbit/s, 982 have one step, and they took 6.5 s at the median and 10 s at most.
+- **A stale answer.** `f19211-cb` opened at 13.89 s, and its plan showed as applied at 16.41 s. The leader still called it closed in an answer at 19.08 s. An early result leaves the switch's record closed, which may be the cause.
+- **An allowance.** The close of `f23720-tie2` left 34,543.8 kW connected, against 34,543.0.
+- Three breakers never opened. None of these is traced, or has a test.
+
 ## What stands in the way
 
 - **The loop is never idle, even after the last fault.** In a profile of the quiet end, planning has 27% of its CPU time, and long reads 21%, mostly the load flows of feeders' views. At the peak those reads have 29%.

@@ -32,7 +32,7 @@ These seeds failed with `--ordinary --practices`, and have no case. Few were exa
 - In seed 610000565 of `--ordinary --practices --with fuses,tags,reclosing` at `4c6a9934`, the controllers behind a blown fuse isolate nothing while there is no leader. [Stranded seeds](stranded-seeds.md) sorts further ones.
 - `soak --ordinary --duration 10m --feeders 30 --replicas 5 --seed 42006` strands about 30 MW of the 150 MW that lose supply, mostly from its takeovers on. At `38e36748` it was 38 MW. [One cause](bugs/takeover-strands-every-outage.md) is fixed, and that seed was not run again. One run also kept two blocks over 10 s after an election on old disks.
 - In one start at 25,000 feeders, with an unproved first election and a hung replica, four controllers stayed silent for up to 96 s, so the cluster did not become ready.
-- At `2cc3aac0`, `hurricane-full` never restores 499 segments on 43 feeders, and shows 3 plans as applied late. In `grid-return`, the last 1% of the breakers take over half of the time ([measurements](full-size-runs.md)). None of that is traced.
+- At `2cc3aac0`, `hurricane-full` never restores 499 segments on 43 feeders, and shows 3 plans as applied late. **A void `grid-return` gave one stale position, exceeded an allowance, and left three breakers closed** ([measurements](full-size-runs.md)). None of that is traced.
 - At `2cc3aac0`, `bench ice-days --mode simulate --seed 530001` restores five segments of `f1` and `f3` up to six hours late, which `ec8eac45` does not under its own audit. The wrong answers of that run, of seed 530002 and of each `hurricane` are not traced either.
 - At `2cc3aac0`, the default seeds 85000043, 85000752, 85001718, 85001826 and 85004087 give a wrong answer. With `--ordinary --practices`, so do 90000038, 90000056, 90000394, 90000818, 90001014, 90001318, 90001365, 90001498 and 90001558. None is traced.
 - On a machine that lost a quarter of its CPU time, one `blackout` at `2cc3aac0` made no close for 52 s after the kill of the leader ([the runs](cost-of-the-fixes.md#the-blackout)).
