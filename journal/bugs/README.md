@@ -850,6 +850,7 @@ ones, and [open-leads](../open-leads.md) the suspected ones.
 | [transfer-waits-for-search-pause](transfer-waits-for-search-pause.md) | A transfer that had become possible waited for up to 80 s |
 | [travelling-switch-keeps-stale-position](travelling-switch-keeps-stale-position.md) | A travelling switch was answered as closed |
 | [trip-after-reclose-faults-healthy-zone](trip-after-reclose-faults-healthy-zone.md) | A trip just after a fuse blows on a reclose leaves a healthy zone faulted (open) |
+| [trip-at-end-of-block-is-held](trip-at-end-of-block-is-held.md) | A trip at the end of a block is held as a lockout by hand |
 | [trip-before-failure-is-seen](trip-before-failure-is-seen.md) | An operator's open stayed `failed`, although its switch had opened before anyone saw that |
 | [trip-beyond-open-tie-hides-blown-fuse](trip-beyond-open-tie-hides-blown-fuse.md) | A trip on another feeder explained a blown fuse's current |
 | [trip-during-open-drops-hold](trip-during-open-drops-hold.md) | A trip upstream during an operator's open let automation backfeed the load that the open was to drop |
